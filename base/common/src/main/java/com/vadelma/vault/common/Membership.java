@@ -1,17 +1,43 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
  * The nodes of a cluster.
  *
  * @param version increases with each change
+ * @param nonVotingGateways the names of the drained gateways, which count towards no majority
  */
-public record Membership(long version, List<GatewayMember> gateways, List<StorageMember> nodes) {
+public record Membership(
+    long version,
+    List<GatewayMember> gateways,
+    List<StorageMember> nodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> nonVotingGateways) {
   public static final int PROVIDER_COUNT = 4;
+
+  /** The JSON omits an empty {@code nonVotingGateways}. */
+  public Membership {
+    nonVotingGateways = Objects.requireNonNullElse(nonVotingGateways, List.of());
+  }
+
+  /** Creates a membership in which all {@code gateways} vote. */
+  public Membership(long version, List<GatewayMember> gateways, List<StorageMember> nodes) {
+    this(version, gateways, nodes, List.of());
+  }
+
+  public boolean isVoter(String gatewayName) {
+    return hasGateway(gatewayName) && !nonVotingGateways.contains(gatewayName);
+  }
+
+  /** Returns the names of the gateways that count towards a majority. */
+  public List<String> listVoterNames() {
+    return listGatewayNames().stream().filter(name -> !nonVotingGateways.contains(name)).toList();
+  }
 
   public Optional<GatewayMember> findGateway(String name) {
     return gateways.stream().filter(gateway -> gateway.name().equals(name)).findFirst();

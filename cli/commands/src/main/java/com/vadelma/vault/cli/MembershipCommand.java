@@ -104,7 +104,26 @@ final class MembershipCommand {
         waitForAddedNodes(observer, step.get());
         deployment.recordMembership(current);
       }
-      return waitForMoves(deployment, observer, current.version(), timeout);
+      System.out.println(
+          "The cluster has the topology's members (version " + current.version() + ").");
+      publishRevocations(deployment);
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      while (true) {
+        long version = current.version();
+        List<String> moves =
+            observer.waitUntilClear(
+                Duration.ofNanos(deadlineNanos - System.nanoTime()),
+                report ->
+                    findDemotion(report, version).isPresent()
+                        ? List.of()
+                        : listMoves(report, version));
+        Optional<MembershipChange> demotion = findDemotion(observer.getLastReport(), version);
+        if (demotion.isEmpty()) {
+          return reportMoves(moves);
+        }
+        current = putMembership(observer, demotion.get().next(), timeout);
+        deployment.recordMembership(current);
+      }
     } catch (VaultException | ClusterObserver.UnreachableException e) {
       if (current.equals(initial)) {
         throw e;
@@ -116,12 +135,12 @@ final class MembershipCommand {
     }
   }
 
-  private static int waitForMoves(
-      Deployment deployment, ClusterObserver observer, long version, Duration timeout)
-      throws IOException, InterruptedException {
-    System.out.println("The cluster has the topology's members (version " + version + ").");
-    publishRevocations(deployment);
-    List<String> moves = observer.waitUntilClear(timeout, report -> listMoves(report, version));
+  private static Optional<MembershipChange> findDemotion(ClusterReport report, long minVersion) {
+    return MembershipChange.planDemotion(report)
+        .filter(step -> step.current().version() >= minVersion);
+  }
+
+  private static int reportMoves(List<String> moves) {
     System.out.println(
         moves.isEmpty()
             ? "Nothing is left to move."
@@ -199,7 +218,14 @@ final class MembershipCommand {
         .forEach(node -> moves.add(node.name() + " holds " + node.extentCount() + " extents"));
     report.gateways().stream()
         .filter(gateway -> gateway.draining() && !gateway.drained())
-        .forEach(each -> moves.add(each.name() + " holds " + each.replicaCount() + " replicas"));
+        .forEach(
+            each ->
+                moves.add(
+                    each.name()
+                        + (each.replicasMoved()
+                            ? " still votes, until all gateways are upgraded and a majority of the"
+                                + " others runs"
+                            : " holds " + each.replicaCount() + " replicas")));
     long unbalancedCount = report.shards().stream().filter(shard -> !shard.balanced()).count();
     if (unbalancedCount > 0) {
       moves.add(unbalancedCount + " shards are not yet on their gateways");

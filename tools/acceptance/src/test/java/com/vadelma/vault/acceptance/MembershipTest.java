@@ -90,6 +90,7 @@ class MembershipTest {
           .allMatch(gateway -> gateway.leaderCount() == 1 && gateway.replicaCount() == 3);
 
       topology.drainMembers("g0");
+      assertThat(waitUntilHealthy().membership().nonVotingGateways()).containsExactly("g0");
       try (var removed = new CopiedCertificate(cluster.nodes, "g0", copyDirectory)) {
         assertThat(removed.isDeleteAnswered("p3-n0")).isTrue();
         topology.removeMembers("g0");

@@ -329,7 +329,8 @@ final class GroupMember {
     Membership membership = config.membership().get();
     Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
     Map<String, MemberState> states = collectStates(reports);
-    Set<String> gateways = Set.copyOf(membership.listGatewayNames());
+    // A gateway stops voting only when it could be removed, so it holds no needed entry.
+    Set<String> gateways = Set.copyOf(membership.listVoterNames());
     Set<String> awaited = VoteThreshold.findAwaitedPeers(config.gatewayName(), states, gateways);
     awaited.addAll(listPeersWithNewerMembership(reports, membership));
     MemberState newest = VoteThreshold.findNewestState(states);

@@ -63,9 +63,7 @@ final class AcceptorCatchUp implements AutoCloseable {
       while (true) {
         GatewayQuorum quorum = quorumSource.get();
         long reachableCount =
-            quorum.membership().gateways().stream()
-                .filter(member -> isReachable.test(member.name()))
-                .count();
+            quorum.membership().listVoterNames().stream().filter(isReachable).count();
         if (!isEnough(quorum, reachableCount)) {
           Thread.sleep(POLL_INTERVAL);
         } else if (adoptStates(quorum)) {
@@ -102,8 +100,7 @@ final class AcceptorCatchUp implements AutoCloseable {
    * own state may be outdated.
    */
   private boolean isEnough(GatewayQuorum quorum, long answerCount) {
-    int gatewayCount = quorum.membership().gateways().size();
-    int silentCount = gatewayCount - (int) answerCount;
+    int silentCount = quorum.countVoters() - (int) answerCount;
     // The answers suffice unless the silent gateways and this one form a majority, which could have
     // made a decision that no answer contains.
     return silentCount == 0

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeoutException;
 
 /** The gateways of one version of the membership, called together. */
 record GatewayQuorum(PeerCaller caller, Membership membership) {
-  /** Calls every gateway, waits for all that are reachable, and returns their responses. */
+  /** Calls every gateway, waits for all that are reachable, and returns the voters' responses. */
   <Q, R> List<R> callAll(PeerMethod<Q, R> method, Q request) {
     return callAll(method, request, Duration.ZERO);
   }
@@ -24,8 +24,13 @@ record GatewayQuorum(PeerCaller caller, Membership membership) {
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     List<CompletableFuture<Optional<R>>> calls =
         membership.gateways().stream()
-            .map(member -> callUntil(member.name(), method, request, deadlineNanos))
-            .map(call -> call.handle((response, _) -> Optional.ofNullable(response)))
+            .map(
+                member ->
+                    callUntil(member.name(), method, request, deadlineNanos)
+                        .handle(
+                            (response, _) ->
+                                Optional.ofNullable(response)
+                                    .filter(_ -> membership.isVoter(member.name()))))
             .toList();
     return calls.stream().flatMap(call -> call.join().stream()).toList();
   }
@@ -43,6 +48,10 @@ record GatewayQuorum(PeerCaller caller, Membership membership) {
   }
 
   boolean isMajority(long count) {
-    return 2 * count > membership.gateways().size();
+    return 2 * count > countVoters();
+  }
+
+  int countVoters() {
+    return membership.listVoterNames().size();
   }
 }

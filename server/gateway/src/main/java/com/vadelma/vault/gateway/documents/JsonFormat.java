@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.ChecksummedFiles;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,12 +61,16 @@ record JsonFormat<T>(
 
   @Override
   public byte[] encode(T value) {
-    return Json.toBytes(value);
+    return value instanceof Membership membership
+        ? MembershipMessage.encode(membership)
+        : Json.toBytes(value);
   }
 
   @Override
   public T decode(byte[] bytes) {
-    return Json.fromBytes(bytes, type);
+    return type == Membership.class
+        ? type.cast(MembershipMessage.decode(bytes))
+        : Json.fromBytes(bytes, type);
   }
 
   @Override

@@ -10,9 +10,9 @@ import java.util.Objects;
 /**
  * Derives from a gateway's pulls how long its documents count as current. Thread-safe.
  *
- * <p>An acknowledged change is on a majority of the gateways, so pulls from half of them, rounded
- * up, include it. Half need not overlap a majority of the previous membership. So each start and
- * each new membership first needs pulls from a majority.
+ * <p>An acknowledged change is on a majority of the voters, so pulls from half of them, rounded up,
+ * include it. Half need not overlap a majority of the previous membership. So each start and each
+ * new membership first needs pulls from a majority.
  */
 final class PullHistory {
   private static final long MAX_STALENESS_NANOS = Duration.ofSeconds(5).toNanos();
@@ -44,7 +44,7 @@ final class PullHistory {
   /** Records a pull that began at {@code startNanos} and whose values have been applied. */
   synchronized void recordPull(String peer, long startNanos, Membership membership) {
     lastPullNanos.put(peer, startNanos);
-    List<String> gateways = membership.listGatewayNames();
+    List<String> gateways = membership.listVoterNames();
     List<Long> newestFirst =
         gateways.stream()
             .map(lastPullNanos::get)

@@ -148,10 +148,10 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     throw new ProblemException(Problem.NO_QUORUM);
   }
 
-  /** Returns whether every gateway answers a call that release 0.2.0 does not know. */
+  /** Returns whether every voter answers a call that release 0.2.0 does not know. */
   public boolean areAllGatewaysUpgraded() {
     GatewayQuorum quorum = quorumSource.get();
-    return quorum.callAll(releaseMethod, true).size() == quorum.membership().gateways().size();
+    return quorum.callAll(releaseMethod, true).size() == quorum.countVoters();
   }
 
   /** Calls every gateway. One whose value conflicts with this gateway's counts as unreachable. */

@@ -47,7 +47,8 @@ public record ClusterReport(
    * A gateway.
    *
    * @param version its release; null if it is unreachable
-   * @param drained whether it is draining and no shard needs it any more
+   * @param replicasMoved whether it is draining and no shard needs it any more
+   * @param drained whether it also counts towards no majority, so that it may stop
    * @param faults why it admits no requests, and its broken links; null from release 0.3.0
    */
   public record GatewayReport(
@@ -55,6 +56,7 @@ public record ClusterReport(
       @Nullable String version,
       boolean reachable,
       boolean draining,
+      boolean replicasMoved,
       boolean drained,
       int replicaCount,
       int leaderCount,
@@ -123,9 +125,13 @@ public record ClusterReport(
   public boolean mayBeChangingLeader() {
     return health == Health.UNAVAILABLE
         && providers.stream().allMatch(ProviderReport::available)
-        && 2 * gateways.stream().filter(GatewayReport::reachable).count() > gateways.size()
+        && 2 * listVoters().stream().filter(GatewayReport::reachable).count() > listVoters().size()
         && shards.stream()
             .noneMatch(shard -> shard.refusalCause() == RefusalCause.RECOVERY_REQUIRED);
+  }
+
+  List<GatewayReport> listVoters() {
+    return gateways.stream().filter(gateway -> membership.isVoter(gateway.name())).toList();
   }
 
   ClusterReport withNodes(List<NodeReport> otherNodes) {

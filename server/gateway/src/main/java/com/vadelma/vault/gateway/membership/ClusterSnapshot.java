@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.Placement;
@@ -73,7 +74,7 @@ final class ClusterSnapshot {
         gateway ->
             diagnosis.checkGateway(
                 gateway, statuses.get(gateway.name()), getProbe(gateway.name())));
-    diagnosis.checkGatewayQuorum(statuses.values(), gateways.size());
+    diagnosis.checkGatewayQuorum(statuses.values(), membership);
     diagnosis.checkOwnCertificate(nodes.stream().map(node -> getProbe(node.name())).toList());
     providers.forEach(diagnosis::checkProvider);
     diagnosis.checkMachines(membership);
@@ -215,12 +216,21 @@ final class ClusterSnapshot {
     int hostedCount = (int) shards.stream().filter(shard -> shard.members().contains(name)).count();
     boolean areSuccessorsCurrent =
         shards.stream().allMatch(shard -> shard.currentMembers().size() >= replicaCount);
+    boolean haveReplicasMoved =
+        member.draining() && hostedCount == 0 && areAllLeadersCurrent() && areSuccessorsCurrent;
+    // Every gateway keeps its vote during an upgrade, but a silent one has already stopped.
+    boolean isSilentInUpgrade =
+        status == null
+            && statuses.values().stream()
+                .map(GatewayStatus::version)
+                .anyMatch(Release.VERSIONS_BEFORE_0_4::contains);
     return new GatewayReport(
         name,
         status == null ? null : status.version(),
         status != null,
         member.draining(),
-        member.draining() && hostedCount == 0 && areAllLeadersCurrent() && areSuccessorsCurrent,
+        haveReplicasMoved,
+        haveReplicasMoved && (!membership.isVoter(name) || isSilentInUpgrade),
         hostedCount,
         (int) shards.stream().filter(shard -> name.equals(shard.leader())).count(),
         status == null ? null : status.certificateExpiry(),

@@ -46,8 +46,12 @@ final class Diagnosis {
 
   void checkGateway(GatewayReport gateway, @Nullable GatewayStatus status, NodeProbe.Result probe) {
     String subject = "gateway " + gateway.name();
+    if (gateway.replicasMoved() && !gateway.drained()) {
+      warnings.add(
+          subject + " holds no replica, but still votes; repeat 'vadelma membership apply'");
+    }
     if (gateway.drained()) {
-      warnDrained(subject, "");
+      warnings.add(subject + " is drained; stop it, and remove it from the topology");
     } else if (status == null) {
       addRedundancyProblem(subject + " is unreachable" + probe.formatFailure());
     } else {
@@ -68,11 +72,14 @@ final class Diagnosis {
   }
 
   /** Checks the {@code statuses} of the gateways that answered, drained ones included. */
-  void checkGatewayQuorum(Collection<GatewayStatus> statuses, int gatewayCount) {
-    if (2 * statuses.size() <= gatewayCount) {
+  void checkGatewayQuorum(Collection<GatewayStatus> statuses, Membership membership) {
+    int voterCount = membership.listVoterNames().size();
+    long answerCount =
+        statuses.stream().filter(status -> membership.isVoter(status.name())).count();
+    if (2 * answerCount <= voterCount) {
       addRedundancyProblem(
-          "only %d of %d gateways answer, and changes and restarts need a majority; start another, even a drained one"
-              .formatted(statuses.size(), gatewayCount));
+          "only %d of %d gateways answer, and changes and restarts need a majority; start another, even a draining one"
+              .formatted(answerCount, voterCount));
     }
     available &=
         statuses.stream()
@@ -134,12 +141,13 @@ final class Diagnosis {
   void checkNode(NodeReport node, NodeProbe.Result probe, boolean hasLeader) {
     String subject = "node " + node.name();
     if (node.drained()) {
-      warnDrained(
-          subject,
-          possibleSuccessorNames.contains(node.name())
-              ? "; but if it is new, a replacement is half applied, so repeat 'vadelma membership"
-                  + " apply'"
-              : "");
+      warnings.add(
+          subject
+              + " is drained; remove it from the topology, apply that, and then stop it"
+              + (possibleSuccessorNames.contains(node.name())
+                  ? "; but if it is new, a replacement is half applied, so repeat 'vadelma"
+                      + " membership apply'"
+                  : ""));
       return;
     }
     if (!node.reachable()) {
@@ -218,13 +226,6 @@ final class Diagnosis {
   private void addRedundancyProblem(String problem) {
     redundancyComplete = false;
     problems.add(problem);
-  }
-
-  private void warnDrained(String subject, String suffix) {
-    warnings.add(
-        subject
-            + " is drained; remove it from the topology, apply that, and then stop it"
-            + suffix);
   }
 
   private void checkVersion(String subject, @Nullable String version) {

@@ -6,11 +6,14 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -20,8 +23,9 @@ import java.util.stream.Stream;
 /**
  * One step from a membership to the next.
  *
- * <p>A member's life is: added, draining, drained, removed. A step adds or removes at most one
- * gateway, so that the majorities of consecutive memberships overlap.
+ * <p>A member's life is: added, draining, drained, removed. A gateway is drained once its replicas
+ * have moved and a further step has ended its vote. A step adds or removes at most one voter, so
+ * that the majorities of consecutive memberships overlap.
  */
 public record MembershipChange(Membership current, Membership next) {
   private static final int MAX_PORT = 65_535;
@@ -32,6 +36,13 @@ public record MembershipChange(Membership current, Membership next) {
    * their predecessors.
    */
   public static Optional<MembershipChange> planStep(Membership current, Membership target) {
+    Optional<String> returning =
+        current.nonVotingGateways().stream()
+            .filter(name -> target.findGateway(name).filter(each -> !each.draining()).isPresent())
+            .findFirst();
+    if (returning.isPresent()) {
+      return Optional.of(planVoteChange(current, returning.get()));
+    }
     var whole = new MembershipChange(current, target);
     var gateways = new ArrayList<>(current.gateways());
     var nodes = new ArrayList<>(current.nodes());
@@ -50,8 +61,68 @@ public record MembershipChange(Membership current, Membership next) {
     if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
       return Optional.empty();
     }
+    List<String> nonVoters =
+        gateways.stream()
+            .map(GatewayMember::name)
+            .filter(current.nonVotingGateways()::contains)
+            .toList();
     return Optional.of(
-        new MembershipChange(current, new Membership(current.version() + 1, gateways, nodes)));
+        new MembershipChange(
+            current, new Membership(current.version() + 1, gateways, nodes, nonVoters)));
+  }
+
+  /**
+   * Returns a step that ends the vote of a draining gateway, if {@code report} allows one. Silent
+   * gateways come first.
+   */
+  public static Optional<MembershipChange> planDemotion(ClusterReport report) {
+    return report.listVoters().stream()
+        .filter(GatewayReport::replicasMoved)
+        .sorted(Comparator.comparing(GatewayReport::reachable))
+        .map(gateway -> planVoteChange(report.membership(), gateway.name()))
+        .filter(step -> step.listVoteObstacles(report).isEmpty())
+        .findFirst();
+  }
+
+  /** Returns the step that ends the vote of {@code gatewayName}, or restores it. */
+  private static MembershipChange planVoteChange(Membership current, String gatewayName) {
+    List<String> nonVoters =
+        current.listGatewayNames().stream()
+            .filter(name -> current.isVoter(name) == name.equals(gatewayName))
+            .toList();
+    return new MembershipChange(
+        current,
+        new Membership(current.version() + 1, current.gateways(), current.nodes(), nonVoters));
+  }
+
+  /** Returns the gateways that stay members, and gain or lose their vote. */
+  private List<String> listVoteChanges() {
+    return current.listGatewayNames().stream()
+        .filter(name -> next.hasGateway(name) && current.isVoter(name) != next.isVoter(name))
+        .toList();
+  }
+
+  private List<String> listVoteObstacles(ClusterReport report) {
+    if (listVoteChanges().isEmpty()) {
+      return List.of();
+    }
+    if (!next.nonVotingGateways().isEmpty()
+        && report.gateways().stream()
+            .map(GatewayReport::version)
+            .filter(Objects::nonNull)
+            .anyMatch(Release.VERSIONS_BEFORE_0_4::contains)) {
+      return List.of("a gateway runs a release in which all gateways vote; finish the upgrade");
+    }
+    long reachableCount =
+        report.gateways().stream()
+            .filter(each -> each.reachable() && next.isVoter(each.name()))
+            .count();
+    int voterCount = next.listVoterNames().size();
+    return 2 * reachableCount > voterCount
+        ? List.of()
+        : List.of(
+            "only %d of %d voting gateways would answer; start the others"
+                .formatted(reachableCount, voterCount));
   }
 
   /** Returns all steps from {@code current} to {@code target}. */
@@ -142,10 +213,11 @@ public record MembershipChange(Membership current, Membership next) {
     List<String> obstacles =
         listObstacles(
             name ->
-                report.findGateway(name).filter(GatewayReport::drained).isPresent()
+                report.findGateway(name).filter(GatewayReport::replicasMoved).isPresent()
                     || report.findNode(name).filter(NodeReport::drained).isPresent(),
             name -> report.findNode(name).filter(NodeReport::inService).isPresent(),
             replicaCount);
+    obstacles.addAll(listVoteObstacles(report));
     if (!obstacles.isEmpty()) {
       return obstacles;
     }
@@ -214,8 +286,14 @@ public record MembershipChange(Membership current, Membership next) {
 
   private void checkGateways(
       Predicate<String> isDrained, int replicaCount, List<String> obstacles) {
-    if (listAddedGateways().size() + listRemovedGateways().size() > 1) {
-      obstacles.add("add or remove one gateway at a time");
+    if (listAddedGateways().size() + listRemovedGateways().size() + listVoteChanges().size() > 1) {
+      obstacles.add("add or remove one gateway at a time, or change the vote of one");
+    }
+    for (String name : next.nonVotingGateways()) {
+      if (next.findGateway(name).filter(GatewayMember::draining).isEmpty()
+          || !(current.nonVotingGateways().contains(name) || isDrained.test(name))) {
+        obstacles.add("only a draining gateway whose replicas have moved can stop voting");
+      }
     }
     if (next.gateways().stream().filter(gateway -> !gateway.draining()).count() < replicaCount) {
       obstacles.add("keep at least " + replicaCount + " gateways that are not draining");

@@ -51,12 +51,12 @@ public final class StopCheck {
   private static List<String> checkGateway(ClusterReport report, GatewayReport gateway) {
     var obstacles = new ArrayList<String>();
     long otherCount =
-        report.gateways().stream()
+        report.listVoters().stream()
             .filter(other -> other.reachable() && !other.equals(gateway))
             .count();
-    if (2 * otherCount <= report.gateways().size()) {
+    if (2 * otherCount <= report.listVoters().size()) {
       obstacles.add(
-          "only %d of %d gateways would remain".formatted(otherCount, report.gateways().size()));
+          "only %d of %d gateways would remain".formatted(otherCount, report.listVoters().size()));
     }
     String mismatch = "gateway " + gateway.name() + ": " + ClusterDocuments.PASSPHRASE_MISMATCH;
     report.warnings().stream()

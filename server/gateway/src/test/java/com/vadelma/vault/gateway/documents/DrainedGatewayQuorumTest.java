@@ -2,25 +2,49 @@ package com.vadelma.vault.gateway.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DrainedGatewayQuorumTest {
+  private final List<GatewayMember> gateways =
+      IntStream.range(0, 6)
+          .mapToObj(index -> new GatewayMember("g" + index, "host" + index, 1, 2, 3, index < 3))
+          .toList();
+  private final Membership membership =
+      new Membership(7, gateways, List.of(), List.of("g0", "g1", "g2"));
+
+  /** What release 0.3.0 decodes. */
+  record EarlierMembership(long version, List<GatewayMember> gateways) {}
+
   @Test
-  @ExpectedFailure(issue = "A2", message = "current without the drained gateways")
   void restartedGatewayServesWhileAllReplacedGatewaysAreStopped() {
-    List<GatewayMember> gateways =
-        IntStream.range(0, 6)
-            .mapToObj(index -> new GatewayMember("g" + index, "host" + index, 1, 2, 3, index < 3))
-            .toList();
+    assertThat(isCurrentAfterPulls("g3", "g4", "g5"))
+        .as("current without the drained gateways")
+        .isTrue();
+  }
+
+  @Test
+  void drainedGatewaysCompleteNoMajority() {
+    assertThat(isCurrentAfterPulls("g0", "g1", "g2", "g3")).isFalse();
+  }
+
+  @Test
+  void earlierReleaseDecodesTheSameVoters() {
+    byte[] message = MembershipMessage.encode(membership);
+    assertThat(Json.fromBytes(message, EarlierMembership.class).gateways())
+        .isEqualTo(gateways.subList(3, 6));
+    assertThat(MembershipMessage.decode(message)).isEqualTo(membership);
+  }
+
+  private boolean isCurrentAfterPulls(String... peers) {
     var history = new PullHistory(0);
-    for (String peer : List.of("g3", "g4", "g5")) {
-      history.recordPull(peer, 1, new Membership(7, gateways, List.of()));
+    for (String peer : peers) {
+      history.recordPull(peer, 1, membership);
     }
-    assertThat(history.isCurrent(2)).as("current without the drained gateways").isTrue();
+    return history.isCurrent(2);
   }
 }

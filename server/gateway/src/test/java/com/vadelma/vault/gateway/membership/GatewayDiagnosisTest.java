@@ -20,19 +20,21 @@ class GatewayDiagnosisTest {
   }
 
   @Test
-  void stoppedDrainedGatewaysCountAgainstTheMajority() {
+  void stoppedGatewaysCountAgainstTheMajorityUntilTheyAreDrained() {
+    List<String> names = List.of("g3", "g4", "g5");
     for (int index = 3; index < 6; index++) {
       cluster.gateways.add(TestCluster.createGateway(index, true));
     }
-    cluster.stoppedNames.addAll(List.of("g3", "g4"));
+    assertThat(cluster.createReport().warnings())
+        .hasSize(3)
+        .allMatch(text -> text.contains("still votes"));
+    cluster.stoppedNames.addAll(names);
+    assertThat(cluster.createReport().problems())
+        .anyMatch(text -> text.startsWith("only 3 of 6 gateways answer"));
+
+    cluster.nonVotingGateways = names;
     ClusterReport report = cluster.createReport();
     assertThat(report.health()).isEqualTo(Health.HEALTHY);
-    assertThat(report.warnings()).hasSize(3).allMatch(text -> text.endsWith("and then stop it"));
-
-    cluster.stoppedNames.add("g5");
-    assertThat(cluster.createReport().problems())
-        .singleElement()
-        .asString()
-        .startsWith("only 3 of 6 gateways answer");
+    assertThat(report.warnings()).hasSize(3).allMatch(text -> text.contains("is drained; stop it"));
   }
 }

@@ -47,6 +47,59 @@ class MembershipChangeTest {
   }
 
   @Test
+  void gatewaysAreDrainedOnlyAfterTheyHaveStoppedVotingOneAtATime() {
+    cluster.gateways.addAll(List.of(createGateway(3, true), createGateway(4, true)));
+    Membership working = cluster.getMembership();
+    assertThat(
+            new MembershipChange(
+                    working,
+                    new Membership(2, working.gateways(), working.nodes(), List.of("g3", "g4")))
+                .listObstacles(cluster.createReport(), 3))
+        .anyMatch(obstacle -> obstacle.contains("one gateway at a time"));
+    cluster.stoppedNames.add("g4");
+
+    for (String name : List.of("g4", "g3")) {
+      ClusterReport report = cluster.createReport();
+      assertThat(report.findGateway(name).orElseThrow().drained()).isFalse();
+      MembershipChange step = MembershipChange.planDemotion(report).orElseThrow();
+      assertThat(step.listObstacles(report, 3)).isEmpty();
+      cluster.nonVotingGateways = step.next().nonVotingGateways();
+      assertThat(cluster.createReport().findGateway(name).orElseThrow().drained()).isTrue();
+    }
+
+    assertThat(MembershipChange.planDemotion(cluster.createReport())).isEmpty();
+    cluster.stoppedNames.add("g3");
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "g1")).isEmpty();
+  }
+
+  @Test
+  void withdrawnDrainRestoresTheVoteFirst() {
+    cluster.gateways.add(createGateway(3, true));
+    cluster.nonVotingGateways = List.of("g3");
+    Membership target =
+        createChange(next -> next.gateways().set(3, createGateway(3, false))).next();
+    List<MembershipChange> steps = MembershipChange.planSteps(cluster.getMembership(), target);
+    assertThat(steps)
+        .hasSize(2)
+        .allMatch(
+            step ->
+                step.next().isVoter("g3")
+                    && step.listObstacles(cluster.createReport(), 3).isEmpty());
+  }
+
+  @Test
+  void gatewayKeepsItsVoteDuringAnUpgradeButCanBeRemoved() {
+    cluster.gateways.add(createGateway(3, true));
+    cluster.gatewayVersions.put("g1", "0.3.0");
+    assertThat(MembershipChange.planDemotion(cluster.createReport())).isEmpty();
+    assertThat(cluster.createReport().findGateway("g3").orElseThrow().drained()).isFalse();
+    assertThat(listObstacles(next -> next.gateways().remove(3))).isEmpty();
+
+    cluster.stoppedNames.add("g3");
+    assertThat(cluster.createReport().findGateway("g3").orElseThrow().drained()).isTrue();
+  }
+
+  @Test
   void drainNeedsEnoughOtherMembers() {
     assertRefused(next -> next.gateways().set(0, createGateway(0, true)), "at least 3 gateways");
     Consumer<Membership> drain = next -> next.nodes().set(0, createNode(0, 0, true));

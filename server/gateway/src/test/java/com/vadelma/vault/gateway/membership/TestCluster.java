@@ -34,6 +34,8 @@ final class TestCluster {
   final Map<String, List<String>> networkFaults = new HashMap<>();
   final Map<String, List<String>> admissionProblems = new HashMap<>();
   final Map<String, List<String>> keyWarnings = new HashMap<>();
+  final Map<String, String> gatewayVersions = new HashMap<>();
+  List<String> nonVotingGateways = List.of();
   double minSpareRatio;
   List<String> raftMembers = List.of("g0", "g1", "g2");
   long followerCommitIndex = 10_000;
@@ -86,7 +88,7 @@ final class TestCluster {
   }
 
   Membership getMembership() {
-    return new Membership(1, List.copyOf(gateways), List.copyOf(nodes));
+    return new Membership(1, List.copyOf(gateways), List.copyOf(nodes), nonVotingGateways);
   }
 
   ClusterReport createReport() {
@@ -147,7 +149,7 @@ final class TestCluster {
     Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
     return new GatewayStatus(
         name,
-        Release.VERSION,
+        gatewayVersions.getOrDefault(name, Release.VERSION),
         List.of(),
         admissionProblems.getOrDefault(name, List.of()),
         networkFaults.getOrDefault(name, List.of()),
