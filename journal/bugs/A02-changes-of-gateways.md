@@ -20,18 +20,18 @@ A model that wrote none of the code, testing consensus.
 
 1. A member erases itself only on a report that it requested after closing Ratis. The leader in it must have at least this membership version and must not be adding the member. A gateway also hosts each group whose newest reported log names it.
 2. All three ports must complete a handshake.
-3. The manual and the warning put the removal first, and `status` reports a missing majority. A restarted gateway that may not lead gets no shard (A03).
+3. The membership names its non-voting gateways. Once a gateway's replicas have moved, `membership apply` ends its vote, one gateway per step and only while
+   a majority of the other voters answers. It counts as drained only then. No vote ends while a gateway of 0.3.0 answers, and to a silent one
+   the step looks like a removal (`MembershipMessage`), so all releases count the same majorities. `status` reports a missing majority. A restarted gateway that may not lead gets no shard (A03).
 
 ## Test
 
-`MemberRemovalTest`, `GatewayAdditionTest`, `GatewayDiagnosisTest`.
+`MemberRemovalTest`, `GatewayAdditionTest`, `GatewayDiagnosisTest`, `DrainedGatewayQuorumTest`, `MembershipChangeTest`, `MembershipTest`.
 
 ## Cost
 
-A removal takes one more poll. The ports are probed from the gateway that takes the change, not from each.
+A removal takes one more poll, and a drain one more version of the membership. A drain that outlasts `membership apply` needs the command again. The ports are probed from the gateway that takes the change, not from each.
 
 ## Attempts that failed
 
 Hosting on any report that names the gateway reopened a removed replica when only an outdated peer ran. The log must be newer than the removal.
-
-Not tried: leaving drained gateways out of the majority. A drain would then change the voters, several at a time, and gateways of 0.3.0 would count them differently. An operator who stops half of the gateways before their removal must start one again (`DrainedGatewayQuorumTest`, an expected failure).
