@@ -22,7 +22,7 @@ excuses only the wrong case.
 | `RecordHistoryTest` | Replaced | The old model trusted audit times, which was L8. A plan is required for each ordered history, and for unordered writes of the intruder alone after the backup. |
 | `RedundancyChecker`, `LastingFault` | Replaced | `ExpectedLayout` repeats the documented rules, without `PeerGroup` and `Redundancy`. |
 | `ErasureTrackerTest` | Replaced | `onOutage` restarted a timer that H7 removed. An unreachable node must hold the time back. |
-| `CredentialSizeTest` | Restored | No other test revokes through the API at the largest size. |
+| `CredentialSizeTest` | Restored | No other test revokes through the API at the largest size. It exposed [a timeout that ignored the size](bugs/H04-credential-size.md). |
 | Repeated writes (00ea9c8f) | Stricter | The version and the creation flag must still be equal, and the mark of a repetition is required too. |
 
 ## Results that varied

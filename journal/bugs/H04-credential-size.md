@@ -28,3 +28,10 @@ A stated limit of size.
 ## Attempts that failed
 
 None.
+
+## A timeout that ignored the size
+
+On a starved machine, `CredentialSizeTest` got 504 for its revocation. Each call between gateways had 10 s, although one with 12 MB took up to 2.8 s
+in a run that was three times as fast. A call now gets 4 s more for each MB of its request, so a gateway with a hung disk delays the largest
+change for longer. The test delays its commit by 11 s, and fails without that. A promise has a small request and a large reply, and still has 10 s;
+it took up to 1.9 s in that run.

@@ -45,6 +45,9 @@ public final class Router implements PeerCaller {
   private static final int CALL_RETRY_INTERVAL_MILLIS = 100;
   private static final int CALL_TIMEOUT_SECONDS = 10;
 
+  /** Extends the timeout of a large call, such as a change of the largest credentials. */
+  private static final int MIN_CALL_BYTES_PER_SECOND = 250_000;
+
   private final Scheduler loop;
   private final RoutingEnvironment environment;
   private final PeerConnector peers;
@@ -147,8 +150,10 @@ public final class Router implements PeerCaller {
   @Override
   public <Q, R> CompletableFuture<R> callGateway(
       String gateway, PeerMethod<Q, R> method, Q request) {
-    return sendCall(gateway, method.name(), Json.toBytes(request), peers::findLink)
-        .orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+    byte[] encoded = Json.toBytes(request);
+    return sendCall(gateway, method.name(), encoded, peers::findLink)
+        .orTimeout(
+            CALL_TIMEOUT_SECONDS + encoded.length / MIN_CALL_BYTES_PER_SECOND, TimeUnit.SECONDS)
         .thenApplyAsync(
             response -> Json.fromBytes(response, method.responseType()),
             Thread::startVirtualThread);
