@@ -21,8 +21,10 @@ import java.util.List;
 final class RecordDropper {
   private static final int MAX_PENDING_DELETES = 512;
 
-  /** Each may hold a record of the largest size. */
-  private static final int MAX_PENDING_FILLS = 4;
+  /** Each fill waits for the child's backup, so small records need many at once. */
+  private static final int MAX_PENDING_FILLS = 32;
+
+  private static final long MAX_PENDING_FILL_BYTES = 3L * Operation.MAX_BODY_BYTES;
 
   private final RecordTable records;
   private final HandoverOperations operations;
@@ -33,6 +35,7 @@ final class RecordDropper {
   private final ArrayDeque<RecordTag> fillQueue = new ArrayDeque<>();
   private int pendingCount;
   private int pendingFillCount;
+  private long pendingFillBytes;
   private boolean isListing;
   private boolean hasRetainedRecord;
 
@@ -95,7 +98,9 @@ final class RecordDropper {
   }
 
   private void startDueRequests() {
-    while (!fillQueue.isEmpty() && pendingFillCount < MAX_PENDING_FILLS) {
+    while (!fillQueue.isEmpty()
+        && pendingFillCount < MAX_PENDING_FILLS
+        && pendingFillBytes <= MAX_PENDING_FILL_BYTES) {
       fillPlaceholder(fillQueue.remove());
     }
     while (!queue.isEmpty() && pendingCount < MAX_PENDING_DELETES) {
@@ -120,6 +125,7 @@ final class RecordDropper {
       return;
     }
     pendingFillCount++;
+    pendingFillBytes += location.size();
     operations.submitOperation(
         new Operation.Fetch(tag, Precondition.NONE, false),
         outcome -> {
@@ -127,19 +133,24 @@ final class RecordDropper {
             child.sendRequest(
                 new SplitRequest.FillPlaceholder(new SplitRequest.PutRecord(tag, found)),
                 _ -> {
-                  pendingFillCount--;
+                  finishFill(location);
                   queue.add(tag);
                   startDueRequests();
                 },
-                this::retainRecord);
+                () -> retainRecord(location));
           } else {
-            retainRecord();
+            retainRecord(location);
           }
         });
   }
 
-  private void retainRecord() {
+  private void finishFill(RecordLocation location) {
     pendingFillCount--;
+    pendingFillBytes -= location.size();
+  }
+
+  private void retainRecord(RecordLocation location) {
+    finishFill(location);
     hasRetainedRecord = true;
   }
 }
