@@ -124,6 +124,9 @@ class PostgresqlLifecycleTest {
       for (String name : cluster.nodes.getGatewayNames()) {
         cluster.nodes.startNode(name);
       }
+      for (String name : cluster.nodes.getGatewayNames()) {
+        cluster.nodes.waitUntilListening(name);
+      }
 
       assertThat(cluster.runCli("status", "--wait", "12").assertExitCode(5).getText())
           .contains("the database has no tables");
