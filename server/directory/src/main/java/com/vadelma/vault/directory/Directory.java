@@ -18,6 +18,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,14 @@ public final class Directory {
       state.writeTo(output);
       digests.writeTo(output);
     };
+  }
+
+  /** Returns whether some record has the same version in {@code other}. */
+  public boolean sharesRecordVersion(Directory other) {
+    return IntStream.range(0, RecordTable.PARTITION_COUNT)
+        .mapToObj(records::listTags)
+        .flatMap(List::stream)
+        .anyMatch(tag -> records.findVersion(tag) == other.records.findVersion(tag));
   }
 
   /** Returns the approximate length of a snapshot. */

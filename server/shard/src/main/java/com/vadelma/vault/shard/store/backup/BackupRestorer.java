@@ -13,7 +13,6 @@ import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
-import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
@@ -214,20 +213,13 @@ public final class BackupRestorer {
       var id = new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), extent.getNumber());
       isDisjoint &= current == null && (extent.getPageCount() == 0 || isAtAllProviders(id));
     }
-    return isDisjoint && !sharesRecordVersion(older.getRecords());
+    // Each leader's versions count from a random origin, so separate histories share none.
+    return isDisjoint && !older.sharesRecordVersion(directory);
   }
 
   private boolean isAtAllProviders(ItemId extent) {
     return IntStream.range(0, Membership.PROVIDER_COUNT)
         .allMatch(provider -> source.hasAnsweringQuorum(extent, provider));
-  }
-
-  /** Each leader's versions count from a random origin, so separate histories share none. */
-  private boolean sharesRecordVersion(RecordTable older) {
-    return IntStream.range(0, RecordTable.PARTITION_COUNT)
-        .mapToObj(older::listTags)
-        .flatMap(List::stream)
-        .anyMatch(tag -> older.findVersion(tag) == directory.getRecords().findVersion(tag));
   }
 
   private static BackupRestorer replayHistory(
