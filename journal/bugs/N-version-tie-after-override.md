@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model that read the code while it fixed other bugs.
+A model that read the code while it fixed other bugs. A model that tested the first fix found that it was incomplete.
 
 ## Symptom
 
@@ -15,17 +15,21 @@ An override gives up the overlap of majorities, so two histories can use the sam
 
 ## Fix
 
-A gateway that caught up by an override adds 1,000,000 to the version of each change, until all gateways have answered one. If the late
+A gateway that caught up by an override sets `may_lack_changes` in its votes. A proposer that receives such a promise adds 1,000,000 to the
+version, unless all gateways promised; that change clears the flag everywhere (`end-override`). A gateway that starts while another is
+silent adopts the flag from its peers. Release 0.3.0 ignores the flag and never sets it, so its proposers skip no versions. If the late
 gateway returns before any change, its values still win. `membership apply` continues from the version in the reply.
 
 ## Test
 
-`LateGatewayTest.revocationAfterAnOverrideOutlivesLostChanges`.
+`LateGatewayTest.revocationAfterAnOverrideOutlivesLostChanges` and `revocationAtAGatewayWithoutTheOverrideOutlivesLostChanges`.
+No test covers the adoption of the flag, which needs four gateways.
 
 ## Cost
 
-The late gateway's changes are lost, which the override accepts.
+The late gateway's changes are lost, which the override accepts. The flag is only in memory: it is lost if all gateways that have it stop together.
 
 ## Attempts that failed
 
-None.
+The first fix kept the flag local to the overridden gateway. A revocation through a gateway that had kept running added only 1 to the
+version, and the late gateway undid it.

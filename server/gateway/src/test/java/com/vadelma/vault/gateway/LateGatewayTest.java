@@ -42,6 +42,36 @@ class LateGatewayTest extends FakeClusterTestBase {
   }
 
   @Test
+  void revocationAtAGatewayWithoutTheOverrideOutlivesLostChanges() throws IOException {
+    String token = issueToken("{'name': 'lab', 'rights': ['READ']}");
+    List.of(0, 2).forEach(cluster::stopGateway);
+    GatewayConfig config = cluster.getConfig(2);
+    Credentials known = Credentials.read(config.credentialsFile());
+    new Credentials(known.version() + 2, known.credentials())
+        .writeDurably(config.credentialsFile(), config.clusterId());
+    cluster.startGateway(0);
+    getDocuments(0).overrideVoteThreshold();
+    FakeCluster.waitUntil(() -> getDocuments(0).isCurrent() && getDocuments(1).isCurrent());
+    var revocation = cluster.createRequest(1, "/v1/admin/credentials/lab").DELETE();
+    assertThat(cluster.send(revocation).statusCode()).isEqualTo(204);
+
+    cluster.startGateway(2);
+    cluster.waitUntilVoting();
+
+    assertThat(getDocuments(2).getCredentials().get().credentials())
+        .noneMatch(credential -> credential.tokenSha256().equals(Credentials.hashToken(token)));
+
+    // A change with the promises of all gateways ends the skipping of versions.
+    long version = getDocuments(2).getCredentials().get().version();
+    issueToken("{'name': 'all-gateways', 'rights': ['READ']}");
+    cluster.stopGateway(2);
+    issueToken("{'name': 'two-gateways', 'rights': ['READ']}");
+    cluster.startGateway(2);
+    cluster.waitUntilVoting();
+    assertThat(getDocuments(2).getCredentials().get().version()).isEqualTo(version + 2);
+  }
+
+  @Test
   void documentThatWasDamagedWithoutAChecksumIsReplaced() throws IOException {
     issueToken("{'name': 'damaged', 'rights': ['READ'], 'id_prefixes': ['Patient/1']}");
     cluster.stopGateway(2);

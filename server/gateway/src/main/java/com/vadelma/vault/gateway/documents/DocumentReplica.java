@@ -33,20 +33,25 @@ final class DocumentReplica<T> {
    * An acceptor's answer.
    *
    * @param promisedBallot equals the proposer's ballot if the acceptor agreed
+   * @param mayLackChanges whether a gateway that has been silent since an override may hold changes
+   *     that the acceptor lacks
    */
-  record Vote(long promisedBallot, @Nullable Proposal accepted, byte[] committed) {}
+  record Vote(
+      long promisedBallot, @Nullable Proposal accepted, byte[] committed, boolean mayLackChanges) {}
 
   /**
    * A {@link Vote} as it is sent.
    *
    * @param committed null if the message has no room for it
    * @param committedVersion 0 from releases before 0.4.0
+   * @param mayLackChanges false from releases before 0.4.0
    */
   record VoteMessage(
       long promisedBallot,
       @Nullable Proposal accepted,
       byte @Nullable [] committed,
-      long committedVersion) {}
+      long committedVersion,
+      boolean mayLackChanges) {}
 
   private record AcceptorState(
       int formatVersion, long promisedBallot, @Nullable Proposal accepted) {}
@@ -58,6 +63,7 @@ final class DocumentReplica<T> {
   private volatile T committed;
   private AcceptorState state = new AcceptorState(FORMAT_VERSION, 0, null);
   private boolean isVoting;
+  private volatile boolean mayLackChanges;
   private boolean isDurable = true;
 
   /** Whether the state file holds an outdated value, which may include a retired key. */
@@ -201,7 +207,8 @@ final class DocumentReplica<T> {
     return new Vote(
         message.promisedBallot(),
         message.accepted(),
-        encoded == null ? format.encode(local) : encoded);
+        encoded == null ? format.encode(local) : encoded,
+        message.mayLackChanges());
   }
 
   /** Takes over whatever is newer in another acceptor's state. */
@@ -230,6 +237,11 @@ final class DocumentReplica<T> {
     isVoting = true;
   }
 
+  /** Sets {@link Vote#mayLackChanges} in all later votes. */
+  void setMayLackChanges(boolean mayLackChanges) {
+    this.mayLackChanges = mayLackChanges;
+  }
+
   private static long getBallot(@Nullable Proposal proposal) {
     return proposal == null ? 0 : proposal.ballot();
   }
@@ -248,7 +260,11 @@ final class DocumentReplica<T> {
     boolean hasRoom =
         accepted == null || accepted.value().length + encoded.length <= MAX_VOTE_BYTES;
     return new VoteMessage(
-        state.promisedBallot(), accepted, hasRoom ? encoded : null, format.getVersion(committed));
+        state.promisedBallot(),
+        accepted,
+        hasRoom ? encoded : null,
+        format.getVersion(committed),
+        mayLackChanges);
   }
 
   private void saveState(long promisedBallot, @Nullable Proposal accepted) throws IOException {

@@ -55,10 +55,8 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   private final PeerMethod<Proposal, VoteMessage> acceptMethod;
   private final PeerMethod<byte[], Boolean> commitMethod;
   private final PeerMethod<Boolean, String> releaseMethod;
+  private final PeerMethod<Boolean, Boolean> endOverrideMethod;
   private final List<BiConsumer<T, T>> proposerListeners = new CopyOnWriteArrayList<>();
-
-  /** Whether a gateway that has been silent since an override may hold unknown changes. */
-  private volatile boolean mayLackChanges;
 
   ReplicatedDocument(
       DocumentFormat<T> format, CallHandlers handlers, Supplier<GatewayQuorum> quorumSource)
@@ -71,6 +69,14 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
         new PeerMethod<>(format.getName() + ".accept", Proposal.class, VoteMessage.class);
     commitMethod = new PeerMethod<>(format.getName() + ".commit", byte[].class, Boolean.class);
     releaseMethod = new PeerMethod<>(format.getName() + ".release", Boolean.class, String.class);
+    endOverrideMethod =
+        new PeerMethod<>(format.getName() + ".end-override", Boolean.class, Boolean.class);
+    handlers.addHandler(
+        endOverrideMethod,
+        _ -> {
+          replica.setMayLackChanges(false);
+          return true;
+        });
     handlers.addHandler(releaseMethod, _ -> Release.VERSION);
     handlers.addHandler(promiseMethod, replica::promiseBallot);
     handlers.addHandler(acceptMethod, replica::acceptProposal);
@@ -133,11 +139,8 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       GatewayQuorum quorum = quorumSource.get();
       List<Vote> votes = collectVotes(quorum, promiseMethod, ballot);
       List<Vote> promises = selectAgreeing(votes, ballot);
-      if (promises.size() == quorum.membership().gateways().size()) {
-        mayLackChanges = false;
-      }
       if (quorum.isMajority(promises.size())) {
-        return proposeChange(quorum, ballot, selectNewestValue(promises), change);
+        return proposeChange(quorum, ballot, promises, change);
       }
       if (!quorum.isMajority(votes.size())) {
         break;
@@ -199,7 +202,15 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
         .orElseThrow();
   }
 
-  private T proposeChange(GatewayQuorum quorum, long ballot, T current, UnaryOperator<T> change) {
+  /** Returns whether a gateway without a vote in {@code votes} may hold unknown changes. */
+  private static boolean mayLackChanges(GatewayQuorum quorum, List<Vote> votes) {
+    return votes.size() < quorum.membership().gateways().size()
+        && votes.stream().anyMatch(Vote::mayLackChanges);
+  }
+
+  private T proposeChange(
+      GatewayQuorum quorum, long ballot, List<Vote> promises, UnaryOperator<T> change) {
+    T current = selectNewestValue(promises);
     T next;
     try {
       next = change.apply(current);
@@ -209,12 +220,17 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       replicateValue(quorum, ballot, current);
       throw refusal;
     }
+    boolean mayLackChanges = mayLackChanges(quorum, promises);
     // The silent gateway's changes must neither tie with this one nor replace it.
     T proposed =
         mayLackChanges && format.getVersion(next) > format.getVersion(current)
             ? format.skipVersions(next, OVERRIDE_VERSION_GAP)
             : next;
     replicateValue(quorum, ballot, proposed);
+    if (!mayLackChanges && promises.stream().anyMatch(Vote::mayLackChanges)) {
+      // All gateways promised, so no gateway has a higher version than the committed one.
+      quorum.callAll(endOverrideMethod, true);
+    }
     proposerListeners.forEach(listener -> listener.accept(current, proposed));
     return proposed;
   }
@@ -237,6 +253,9 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     for (Vote vote : votes) {
       replica.adoptVote(vote);
     }
+    if (mayLackChanges(quorum, votes)) {
+      replica.setMayLackChanges(true);
+    }
     // Encodes each value again, because releases differ in how they encode equal values.
     Map<ByteBuffer, Long> countsByValue =
         votes.stream()
@@ -252,7 +271,9 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
 
   /** {@code isOverridden} is true if the catch-up may have heard from too few gateways. */
   void startVoting(boolean isOverridden) {
-    mayLackChanges = isOverridden;
+    if (isOverridden) {
+      replica.setMayLackChanges(true);
+    }
     replica.startVoting();
   }
 
