@@ -19,14 +19,20 @@ and reports an error for a run in its time range whose block is not in the log. 
 Requests do not wait for that message, which is repeated every 200 ms: a run that ends before any other gateway has it stays unknown, as do
 runs of 0.3.0 and a rollback of all gateways at once. `audit verify` still needs `--head`.
 
+The first fix sent each start only once, so each replaced data disk removed one copy for good, and the error vanished with the last. A model that wrote
+none of the code found that by replacing disks. Each run of a gateway now also copies all starts from every other gateway, and repeats that call until it
+succeeds. `status` does not wait for the copy.
+
 ## Test
 
 `AuditRollbackTest`, and `AuditGapTest.rollbackToAGracefulStopIsReported`. The latter was an expected failure that gave the reader only the files,
 which equal those of a gateway that was stopped for that time. It now also passes the starts.
+`AuditRollbackTest` ends by deleting the start files of the two other gateways, one at a time.
 
 ## Cost
 
 One small synced file write at each gateway for each start of any, and one call between each pair of gateways for a search.
+A starting gateway makes one more call to each gateway.
 
 ## Attempts that failed
 

@@ -21,11 +21,11 @@ class AuditRollbackTest extends FakeClusterTestBase {
     return cluster.getConfig(gateway).dataDirectory().resolve("audit-starts.json");
   }
 
-  /** Returns the number of starts of g2 that g0 has recorded. */
-  private long countRecordedStarts() {
+  /** Returns the number of starts of g2 that {@code gateway} has recorded. */
+  private long countRecordedStarts(int gateway) {
     try {
-      return Files.exists(getStartFile(0))
-          ? Files.readAllLines(getStartFile(0)).stream()
+      return Files.exists(getStartFile(gateway))
+          ? Files.readAllLines(getStartFile(gateway)).stream()
               .filter(line -> line.contains("\"g2\""))
               .count()
           : 0;
@@ -57,7 +57,7 @@ class AuditRollbackTest extends FakeClusterTestBase {
     searchSummary();
     cluster.stopGateway(2);
     cluster.startGateway(2);
-    FakeCluster.waitUntil(() -> countRecordedStarts() == 2);
+    FakeCluster.waitUntil(() -> countRecordedStarts(0) == 2);
     cluster.stopGateway(0);
     startGateway(0);
     assertThat(searchSummary().get("errors")).isEmpty();
@@ -68,6 +68,19 @@ class AuditRollbackTest extends FakeClusterTestBase {
     }
     Files.deleteIfExists(getStartFile(2));
     startGateway(2);
+
+    assertThat(searchSummary().get("errors"))
+        .singleElement()
+        .asString()
+        .contains("g2: the log lacks the run");
+
+    // The gateways lose their start files one at a time, as with replaced data disks.
+    for (int gateway : new int[] {0, 1}) {
+      cluster.stopGateway(gateway);
+      Files.deleteIfExists(getStartFile(gateway));
+      startGateway(gateway);
+      FakeCluster.waitUntil(() -> countRecordedStarts(gateway) == 3);
+    }
 
     assertThat(searchSummary().get("errors"))
         .singleElement()

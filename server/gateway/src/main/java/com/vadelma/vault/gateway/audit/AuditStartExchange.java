@@ -16,16 +16,18 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * Tells every gateway, including this one, of this run's {@link AuditStart}, and records theirs. A
- * search collects the starts that they hold, which exposes a rollback of the log. Thread-safe.
+ * search collects the starts that they hold, which exposes a rollback of the log. Each run also
+ * copies the starts that the others hold, which refills a new disk. Thread-safe.
  */
 public final class AuditStartExchange implements AutoCloseable {
   private static final int RETRY_INTERVAL_MILLIS = 200;
 
-  /** All starts of the calling gateway that the called one holds. */
+  /** Starts that the called gateway holds. */
   public record Response(List<AuditStart> starts) {}
 
   /** The starts of this gateway that any gateway holds, and the gateways that did not answer. */
@@ -35,6 +37,7 @@ public final class AuditStartExchange implements AutoCloseable {
   private final AuditStartFile file;
   private final Supplier<? extends Collection<String>> gateways;
   private final BiFunction<String, AuditStart, CompletableFuture<Response>> sender;
+  private final Function<String, CompletableFuture<Response>> fetcher;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("audit-start").daemon().factory());
@@ -42,26 +45,55 @@ public final class AuditStartExchange implements AutoCloseable {
   /** Confined to {@link #executor}. */
   private final Map<String, CompletableFuture<Response>> lastCalls = new HashMap<>();
 
-  /** {@code sender} runs {@link #recordStart} at the named gateway. */
+  /** Confined to {@link #executor}. */
+  private final Map<String, CompletableFuture<Void>> lastFetches = new HashMap<>();
+
+  /**
+   * At the named gateway, {@code sender} runs {@link #recordStart} and {@code fetcher} runs {@link
+   * #listAllStarts}.
+   */
   public AuditStartExchange(
       AuditLog log,
       Path dataDirectory,
       Supplier<? extends Collection<String>> gateways,
-      BiFunction<String, AuditStart, CompletableFuture<Response>> sender) {
+      BiFunction<String, AuditStart, CompletableFuture<Response>> sender,
+      Function<String, CompletableFuture<Response>> fetcher) {
     this.log = log;
     this.gateways = gateways;
     this.sender = sender;
+    this.fetcher = fetcher;
     file = new AuditStartFile(dataDirectory);
   }
 
-  /** Sends this run's start to each present and future member until it has answered once. */
+  /**
+   * Sends this run's start to each present and future member, and copies the starts that it holds.
+   * Repeats each call until it has succeeded once.
+   */
   public void startAnnouncements() {
     PeriodicTasks.scheduleRepeating(
         executor, RETRY_INTERVAL_MILLIS, this::announceStart, EventLoopScheduler::haltProcess);
+    PeriodicTasks.scheduleRepeating(
+        executor, RETRY_INTERVAL_MILLIS, this::copyStarts, EventLoopScheduler::haltProcess);
   }
 
+  /** Returns all recorded starts of the gateway of {@code start}. */
   public Response recordStart(AuditStart start) {
     return new Response(file.addStart(start));
+  }
+
+  public Response listAllStarts() {
+    return new Response(file.listAllStarts());
+  }
+
+  private void copyStarts() {
+    for (String gateway : gateways.get()) {
+      CompletableFuture<Void> fetch = lastFetches.get(gateway);
+      if (fetch == null || fetch.isCompletedExceptionally()) {
+        lastFetches.put(
+            gateway,
+            fetcher.apply(gateway).thenAccept(response -> file.addStarts(response.starts())));
+      }
+    }
   }
 
   private void announceStart() {

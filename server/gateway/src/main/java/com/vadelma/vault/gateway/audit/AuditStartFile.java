@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,16 +41,32 @@ final class AuditStartFile {
 
   /** Records {@code start}, and returns all starts of its gateway. */
   synchronized List<AuditStart> addStart(AuditStart start) {
-    if (starts.add(start)) {
+    addStarts(List.of(start));
+    return listStarts(start.gateway());
+  }
+
+  /** Records {@code newStarts}, and keeps the latest starts of each gateway. */
+  synchronized void addStarts(List<AuditStart> newStarts) {
+    if (starts.addAll(newStarts)) {
       isSaved = false;
-    }
-    List<AuditStart> gatewayStarts =
-        starts.stream().filter(other -> other.gateway().equals(start.gateway())).toList();
-    if (gatewayStarts.size() > MAX_STARTS_PER_GATEWAY) {
-      starts.remove(gatewayStarts.getFirst());
+      newStarts.stream().map(AuditStart::gateway).distinct().forEach(this::evictOldestStarts);
     }
     saveStarts();
-    return gatewayStarts;
+  }
+
+  synchronized List<AuditStart> listAllStarts() {
+    return List.copyOf(starts);
+  }
+
+  private List<AuditStart> listStarts(String gateway) {
+    return starts.stream().filter(start -> start.gateway().equals(gateway)).toList();
+  }
+
+  private void evictOldestStarts(String gateway) {
+    listStarts(gateway).stream()
+        .sorted(Comparator.comparingLong(AuditStart::timeMillis).reversed())
+        .skip(MAX_STARTS_PER_GATEWAY)
+        .forEach(starts::remove);
   }
 
   private void saveStarts() {

@@ -34,6 +34,8 @@ import java.util.function.Supplier;
 public final class AuditRoutes implements AutoCloseable {
   private static final PeerMethod<AuditStart, AuditStartExchange.Response> RECORD_START =
       new PeerMethod<>("audit.record-start", AuditStart.class, AuditStartExchange.Response.class);
+  private static final PeerMethod<Boolean, AuditStartExchange.Response> LIST_STARTS =
+      new PeerMethod<>("audit.list-starts", Boolean.class, AuditStartExchange.Response.class);
   private static final PeerMethod<AuditQuery, String> START =
       new PeerMethod<>("audit.start", AuditQuery.class, String.class);
   private static final PeerMethod<String, AuditSearches.Page> TAKE_PAGE =
@@ -69,7 +71,9 @@ public final class AuditRoutes implements AutoCloseable {
             log,
             dataDirectory,
             () -> membership.get().listGatewayNames(),
-            (gateway, start) -> peers.callGateway(gateway, RECORD_START, start));
+            (gateway, start) -> peers.callGateway(gateway, RECORD_START, start),
+            gateway -> peers.callGateway(gateway, LIST_STARTS, true));
+    handlers.addHandler(LIST_STARTS, _ -> startExchange.listAllStarts());
     handlers.addHandler(RECORD_START, startExchange::recordStart);
     startExchange.startAnnouncements();
     var searches = new AuditSearches(log, startExchange);
