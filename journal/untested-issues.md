@@ -7,6 +7,8 @@
 These are known from reading the code, unless a line says otherwise.
 
 - A member that was paused while its two peers lost their disks does not wait for silent nodes before it serves. A first leader misses a backup that only two providers hold, if two machines of both are down.
+- With five replicas, two disks that roll back at once can [hide a paused leader's term](vote-threshold.md#limits).
+- A gateway that misses three removals or drains of gateways can propose a document change to a majority that does not overlap the current one.
 - A node that is low on space deletes extents whose release is backed up but not yet proven.
 - An import that is killed, and has no checkpoint or has records of 2 MiB or more, can be overtaken by its own delayed store if it is rerun within two minutes.
 - An unindented NDJSON resource that is truncated just after a nested object, with records behind it, looks like a record after a truncated line.
@@ -32,6 +34,9 @@ These are known from reading the code, unless a line says otherwise.
 ## Outages and wrong reports
 
 - A vote threshold is not lowered while any gateway is silent. Five replicas wait for a dead gateway if another has an empty disk and the rest restart.
+- With five replicas and the leader down, a restarted member waits for a peer whose disk is full to adopt a new term. New in 0.4.0.
+- A drained gateway that is stopped and not yet removed blocks a split.
+- One share that all copies have lost blocks the repair of its batch, until the sweep rewrites it.
 - A leader keeps its shard if its path to a provider carries one share but no larger put. With a path that carries none, the handover takes up to 20 s instead of 3 s.
 - A split does not check a PostgreSQL member's space.
 - Data extents are not swept while leaders change faster than they refill, unless space is low. While full backups keep failing, each change of leader adds about 1.5 s of backed-up log.
@@ -46,6 +51,7 @@ On 0.4.0:
 
 - After a rolling upgrade and restarts, a split under load was unfinished after 60 s; a new cluster took 12 s.
 - On starved cores, small requests took over 10 s, stores of 16 MiB outlasted the client's timeout, and several acceptance tests failed.
+- In one of five runs, repair copied 6 of 31 forged shares from its only source. They may have been uncommitted; all records were intact.
 - A follower with a full disk was chosen for a transfer of leadership, and its election failed.
 - When an old PostgreSQL primary restarted while the new one was briefly down, the gateways refused requests until it was stopped.
 

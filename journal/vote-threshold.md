@@ -46,8 +46,9 @@ rounds their thresholds do not either, and they can elect its holder. Its first 
 
 ## Limits
 
+- With five replicas, a second loss outside Q can hide L's term from step 2, if it hits L's other voter.
 - With five replicas and two losses in Q, step 2 holds only if K answers, and has `e` by then.
 - A second reader, a model that wrote none of the code, confirmed the argument for three replicas. For five it found [two gaps](bugs/N-five-replica-votes.md), which steps 2 and 4 now cover.
 - If all of Q lose `e`, Raft may elect a leader without it. That leader compares its directory with the backup at the providers before it serves,
   and refuses with `recovery_required` if the backup is newer. The backup has every acknowledged delete, and all but the last second of stores.
-- A threshold is not lowered while any gateway is silent, even one without a replica of the shard.
+- A threshold is not lowered while any gateway is silent, even one without a replica of the shard, unless it is drained.

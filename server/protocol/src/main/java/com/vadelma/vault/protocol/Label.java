@@ -18,7 +18,7 @@ public record Label(long high, long low) implements Comparable<Label> {
     return new Label(nodeId, 0);
   }
 
-  public boolean isWriteProbeExtent() {
+  public boolean namesWriteProbeExtent() {
     return low == 0;
   }
 

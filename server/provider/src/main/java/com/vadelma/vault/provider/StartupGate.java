@@ -53,7 +53,7 @@ final class StartupGate {
 
   /** Write probes hold no data, and nobody repeats their deletion. */
   boolean allowsDelete(Request.Delete delete) {
-    return allowsDeletes || delete.extents().stream().allMatch(Label::isWriteProbeExtent);
+    return allowsDeletes || delete.extents().stream().allMatch(Label::namesWriteProbeExtent);
   }
 
   boolean isOpen() {

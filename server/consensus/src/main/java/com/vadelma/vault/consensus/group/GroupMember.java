@@ -277,7 +277,7 @@ final class GroupMember {
       Membership membership = config.membership().get();
       Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
       Map<String, MemberState> states = collectStates(reports);
-      Set<String> awaited = new TreeSet<>(membership.listGatewayNames());
+      Set<String> awaited = new TreeSet<>(membership.listVoterNames());
       awaited.removeAll(states.keySet());
       awaited.addAll(listPeersWithNewerMembership(reports, membership));
       boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
@@ -401,7 +401,7 @@ final class GroupMember {
     Map<String, PeerReport> reports = monitor.getReportsSince(reviewer.getRoundStartNanos());
     if (listPeersWithNewerMembership(reports, membership).isEmpty()) {
       reviewer.reviewStates(
-          config.gatewayName(), collectStates(reports), membership.listGatewayNames());
+          config.gatewayName(), collectStates(reports), membership.listVoterNames());
     }
   }
 

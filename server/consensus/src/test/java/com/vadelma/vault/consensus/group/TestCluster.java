@@ -96,6 +96,11 @@ final class TestCluster implements AutoCloseable {
     membershipVersion.incrementAndGet();
   }
 
+  void endVote(Node draining) {
+    draining.isVoter = false;
+    setOnlyDrainingNode(draining);
+  }
+
   void startAll() throws IOException {
     for (Node node : nodes) {
       node.start();
@@ -222,6 +227,7 @@ final class TestCluster implements AutoCloseable {
     private final NodeTls tls;
     private volatile boolean isInMembership = true;
     private volatile boolean isDraining;
+    private volatile boolean isVoter = true;
 
     Node(String name) throws Exception {
       this.name = name;
@@ -356,7 +362,9 @@ final class TestCluster implements AutoCloseable {
                               : node.advertisedPort,
                           node.isDraining))
               .toList();
-      return new Membership(membershipVersion.get(), gateways, List.of());
+      List<String> nonVoters =
+          nodes.stream().filter(node -> !node.isVoter).map(node -> node.name).toList();
+      return new Membership(membershipVersion.get(), gateways, List.of(), nonVoters);
     }
   }
 }

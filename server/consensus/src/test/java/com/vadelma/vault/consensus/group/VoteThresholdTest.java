@@ -16,6 +16,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VoteThresholdTest {
   /** Long enough for several elections. */
@@ -156,14 +158,19 @@ class VoteThresholdTest {
     }
   }
 
-  @Test
-  void thresholdFromAnUncommittedEntryIsLoweredOnceNoLogHasIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thresholdFromAnUncommittedEntryIsLoweredOnceNoLogHasIt(boolean hasStoppedDrainedGateway)
+      throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       Node leader = cluster.nodes.get(0);
-      List<Node> followers = cluster.nodes.subList(1, 3);
+      List<Node> followers = List.copyOf(cluster.nodes.subList(1, 3));
       cluster.startAll();
       waitUntil("g0 leads", () -> leader.isLeading(0));
       assertThat(cluster.findLostValues()).isEmpty();
+      if (hasStoppedDrainedGateway) {
+        cluster.endVote(cluster.addNode());
+      }
       RatisMember member = leader.server.getGroup(0).getRunningMember();
       leader.blockedPeers.addAll(followers);
       followers.forEach(Node::stop);
