@@ -56,7 +56,7 @@ final class ShardsCommand {
       // A gateway of an earlier release lacks the path.
       if (e.getStatus() == 404) {
         System.err.println(
-            "vadelma: a split needs every gateway to run release 0.3.0 or later; see 'vadelma"
+            "vadelma: a split needs every gateway to run release 0.4.0 or later; see 'vadelma"
                 + " status'");
       }
       throw e;

@@ -307,6 +307,10 @@ final class FrontEnd {
     return splitTransport;
   }
 
+  CallHandlers getCallHandlers() {
+    return callHandlers;
+  }
+
   ShardTable getShards() {
     return shards;
   }

@@ -117,10 +117,11 @@ public final class ShardSplitter implements AutoCloseable {
     if (shardMap.get().countShards() == target.shardCount()) {
       return target;
     }
-    if (!shardMap.areAllGatewaysUpgraded()) {
+    // A child on an earlier release cannot list its placeholders, so its parent would never finish.
+    if (!shardMap.areAllGatewaysUpgraded() || !supportsPlaceholdersEverywhere()) {
       throw new ProblemException(
           Problem.CONFLICT,
-          "The split is refused: every gateway must be reachable and run release 0.3.0 or later."
+          "The split is refused: every gateway must be reachable and run release 0.4.0 or later."
               + " Run 'vadelma status'.");
     }
     checkMapIsComplete();
