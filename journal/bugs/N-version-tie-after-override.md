@@ -16,14 +16,15 @@ An override gives up the overlap of majorities, so two histories can use the sam
 ## Fix
 
 A gateway that caught up by an override sets `may_lack_changes` in its votes. A proposer that receives such a promise adds 1,000,000 to the
-version, unless all gateways promised; that change clears the flag everywhere (`end-override`). A gateway that starts while another is
+version, unless all gateways promised; a change that all voters promised clears the flag everywhere (`end-override`). It still skips
+if there is a non-voter, which may be the missing gateway. A gateway that starts while another is
 silent adopts the flag from its peers. Release 0.3.0 ignores the flag and never sets it, so its proposers skip no versions. If the late
 gateway returns before any change, its values still win. `membership apply` continues from the version in the reply.
 
 ## Test
 
 `LateGatewayTest.revocationAfterAnOverrideOutlivesLostChanges` and `revocationAtAGatewayWithoutTheOverrideOutlivesLostChanges`.
-No test covers the adoption of the flag, which needs four gateways.
+No test covers the adoption of the flag, which needs four gateways, or its clearing while there is a non-voter.
 
 ## Cost
 

@@ -222,13 +222,13 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     }
     boolean mayLackChanges = mayLackChanges(quorum, promises);
     // The silent gateway's changes must neither tie with this one nor replace it.
-    T proposed =
-        mayLackChanges && format.getVersion(next) > format.getVersion(current)
-            ? format.skipVersions(next, OVERRIDE_VERSION_GAP)
-            : next;
+    boolean skipsVersions = mayLackChanges && format.getVersion(next) > format.getVersion(current);
+    T proposed = skipsVersions ? format.skipVersions(next, OVERRIDE_VERSION_GAP) : next;
     replicateValue(quorum, ballot, proposed);
-    if (!mayLackChanges && promises.stream().anyMatch(Vote::mayLackChanges)) {
-      // All gateways promised, so no gateway has a higher version than the committed one.
+    if (promises.size() == quorum.countVoters()
+        && promises.stream().anyMatch(Vote::mayLackChanges)
+        && (skipsVersions || !mayLackChanges)) {
+      // No gateway has a higher version: all voters promised, and the gap covers any non-voter.
       quorum.callAll(endOverrideMethod, true);
     }
     proposerListeners.forEach(listener -> listener.accept(current, proposed));
