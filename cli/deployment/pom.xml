@@ -32,5 +32,9 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -11,6 +11,7 @@ import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.common.RevocationStore;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,6 +115,22 @@ class RevocationListTest {
     deployment.getRevocations().mergeList(inEffect.getEncoded());
     assertThat(store.offerList(deployment.getRevocations().readList().getEncoded())).isTrue();
     assertThat(store.getList().getRevocations()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-second-revocation", message = "revocation of the generation-1 key")
+  void revocationFromARestoredDirectoryCoversALaterKeyAfterAMerge() throws Exception {
+    RevocationList inEffect = revokeCertificates("g2");
+    deployment.writeBundles();
+    X509Certificate lostCertificate = readCertificate("g2");
+    Files.delete(deployment.getAuthorityFile(RevocationList.FILE_NAME));
+    DurableFiles.deleteRecursively(deployment.getBundleDirectory("g2"));
+
+    revokeCertificates("g2");
+    deployment.writeBundles();
+    deployment.getRevocations().mergeList(inEffect.getEncoded());
+
+    assertThat(isRevoked(lostCertificate)).as("revocation of the generation-1 key").isTrue();
   }
 
   @Test
