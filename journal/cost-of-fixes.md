@@ -19,4 +19,5 @@ Release 0.3.0 (b1e051ac) and f679f7b9 ran alternately, three times each, on a vi
 | Steal time per operation, µs | 331, 53, 2,484 | 314, 55, 6 |
 
 A delete takes about 50 ms longer, since it waits for the next backup batch. These runs show no other difference beyond their spread.
+The fixes after f679f7b9 are not timed; their files in [bugs/](bugs) give the calculated costs.
 No request failed. Saturation, large shards and the time of a change of leader were not measured.

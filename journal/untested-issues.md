@@ -21,12 +21,14 @@ These are known from reading the code, unless a line says otherwise.
 - Gateways of 0.3.0 check no write deadline, and adopt no announced term. A starting member can then wait for a silent gateway until they restart.
 - On a backup that 0.3.0 wrote, an old directory passes if one provider has rolled back too, and a torn last batch waits for two silent nodes. Both end once a leader of 0.4.0 has served.
 - Repair can copy a forged share of an extent that 0.3.0 wrote, until the sweep replaces it. PostgreSQL shares of 0.3.0 that lose their count rows need the operator's SQL.
+- `import` of 0.3.0 may store the white space that marks a plain stream export with its first record.
 - A JSON document whose version number was damaged upwards before the first start of 0.4.0 looks like a change.
-- A split that 0.3.0 began drops its old copies only once the child's leader runs 0.4.0.
+- A split that a gateway of 0.3.0 accepted drops its old copies only once the child's leader runs 0.4.0.
 
 ## Security and erasure
 
 - Colliding JSON keys (CVE-2026-160080 and 160388 in Jackson) can slow the parsing of one body of a client with a valid token; see [dependencies.md](dependencies.md).
+- If all gateways restart after an override while the missing one is still away, its return can undo later changes of the credentials.
 - A restarted gateway that reaches no honest peer within 2 s accepts a revoked gateway certificate.
 - If the reply to `credentials issue` is lost and another administrator revokes the name before the retry, the command issues it again with a new token. A tester reproduced this.
 - `erased_before` does not cover removed members, or a data-only load into existing PostgreSQL tables.
@@ -38,6 +40,8 @@ These are known from reading the code, unless a line says otherwise.
 - A drained gateway that is stopped and not yet removed blocks a split.
 - One share that all copies have lost blocks the repair of its batch, until the sweep rewrites it.
 - A leader keeps its shard if its path to a provider carries one share but no larger put. With a path that carries none, the handover takes up to 20 s instead of 3 s.
+- After an audit disk is replaced, `audit search` without `--from` keeps exiting with 1.
+- A PostgreSQL member that is added again under a removed member's name may be refused for its old `database_id`.
 - A split does not check a PostgreSQL member's space.
 - Data extents are not swept while leaders change faster than they refill, unless space is low. While full backups keep failing, each change of leader adds about 1.5 s of backed-up log.
 - A proxied write's refusal is audited as 504, so `restore` may call its record unrestorable. One such record stops the run's repeated recreations, with exit code 6.
