@@ -63,6 +63,10 @@ final class BackupExtent {
 
   private final List<QuorumWrite> latestWrites = new ArrayList<>();
   private final long creationNanos;
+
+  /** The time in batches without log entries. A full backup's snapshot is taken at creation. */
+  private final long creationTimeMillis = System.currentTimeMillis();
+
   private IntConsumer progressListener = _ -> {};
   private long nextBatchIndex;
   private int sentPageCount;
@@ -169,13 +173,17 @@ final class BackupExtent {
   /** Appends {@code batch}, and tells {@code onComplete} whether every provider made it durable. */
   void writeBatch(byte[] batch, BooleanConsumer onComplete) {
     long batchIndex = nextBatchIndex;
-    writeShares(() -> splitter.splitBatch(batchIndex, batch), _ -> onComplete.accept(!hasFailed));
+    writeShares(
+        () -> splitter.splitBatch(batchIndex, batch, creationTimeMillis),
+        _ -> onComplete.accept(!hasFailed));
   }
 
   /** Like {@link #writeBatch}, for the log entries that end at {@code position}. */
   void writeLogBatch(byte[] batch, long position, BooleanConsumer onComplete) {
     long batchIndex = nextBatchIndex;
-    writeWithTrailer(position, () -> splitter.splitBatch(batchIndex, batch), onComplete);
+    long timeMillis = tail.getCompleteTimeMillis(position);
+    writeWithTrailer(
+        position, () -> splitter.splitBatch(batchIndex, batch, timeMillis), onComplete);
   }
 
   /**
@@ -188,8 +196,11 @@ final class BackupExtent {
       int provider,
       List<List<Share>> padSlots,
       BooleanConsumer onComplete) {
+    long timeMillis = tail.getCompleteTimeMillis(position);
     writeWithTrailer(
-        position, () -> splitter.splitFallbackBatch(batch, provider, padSlots), onComplete);
+        position,
+        () -> splitter.splitFallbackBatch(batch, timeMillis, provider, padSlots),
+        onComplete);
   }
 
   /** Writes only pads, and gives {@code onComplete} their slots, or none if the write failed. */

@@ -51,7 +51,7 @@ public final class BackupRestorer {
    * A rebuilt shard.
    *
    * @param checkpoint the state to start the shard's group from
-   * @param backupTime when the last restored batch was written, or null if none was
+   * @param backupTime no store acknowledged before it is missing; null if no batch was restored
    * @param keyGeneration the newest generation that the restored state uses, or 0
    * @param damage why acknowledged deletes or older stores may be missing; empty if none are
    * @param children the shards that may have served a class of this one
@@ -342,6 +342,7 @@ public final class BackupRestorer {
       long logPosition = name.position();
       boolean continuesDirectory = true;
       for (Batch batch : contents.batches()) {
+        long previousPosition = position;
         for (byte[] bytes : BackupFormat.decodeLogBatch(batch.data())) {
           if (continuesDirectory && logPosition++ > position) {
             LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
@@ -349,8 +350,14 @@ public final class BackupRestorer {
               return;
             }
             continuesDirectory = applyLogEntry(logEntry);
-            backupTime = continuesDirectory ? Instant.ofEpochMilli(batch.timeMillis()) : backupTime;
+            backupTime = continuesDirectory && backupTime == null ? Instant.EPOCH : backupTime;
           }
+        }
+        // The time of a batch is valid only once its last log entry is applied.
+        if (continuesDirectory
+            && position > previousPosition
+            && batch.timeMillis() != BackupTail.UNKNOWN_TIME_MILLIS) {
+          backupTime = Instant.ofEpochMilli(batch.timeMillis());
         }
       }
       hasSkippedExtent |= !continuesDirectory;

@@ -48,8 +48,8 @@ final class BackupSplitter {
     this.pageBytes = pageBytes;
   }
 
-  SplitBatch splitBatch(long batchIndex, byte[] batch) {
-    List<byte[]> pages = sealBatch(batchIndex, batch);
+  SplitBatch splitBatch(long batchIndex, byte[] batch, long timeMillis) {
+    List<byte[]> pages = format.sealBatch(batchIndex, batch, timeMillis, random);
     var output = new SplitBatch();
     if (batchIndex == 0) {
       padPool.fillPool(() -> addPadSlots(output));
@@ -65,8 +65,9 @@ final class BackupSplitter {
   }
 
   /** Returns the closing shares of {@code batch}. Each page takes one of {@code padSlots}. */
-  SplitBatch splitFallbackBatch(byte[] batch, int closingProvider, List<List<Share>> padSlots) {
-    List<byte[]> pages = sealBatch(0, batch);
+  SplitBatch splitFallbackBatch(
+      byte[] batch, long timeMillis, int closingProvider, List<List<Share>> padSlots) {
+    List<byte[]> pages = format.sealBatch(0, batch, timeMillis, random);
     var output = new SplitBatch();
     for (int index = 0; index < pages.size(); index++) {
       Label label = format.computeLabel(closingProvider, BackupFormat.toPageId(0, index));
@@ -103,11 +104,6 @@ final class BackupSplitter {
       }
     }
     return output;
-  }
-
-  private List<byte[]> sealBatch(long batchIndex, byte[] batch) {
-    // Stamps the batch with the wall clock, which only appears in the report of a recovery.
-    return format.sealBatch(batchIndex, batch, System.currentTimeMillis(), random);
   }
 
   private List<List<Share>> addPadSlots(SplitBatch output) {

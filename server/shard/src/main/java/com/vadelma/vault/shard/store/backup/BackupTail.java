@@ -28,6 +28,9 @@ import java.util.function.LongPredicate;
  * </pre>
  */
 public final class BackupTail {
+  /** The result of {@link #getCompleteTimeMillis} if no time is known. */
+  static final long UNKNOWN_TIME_MILLIS = 0;
+
   private static final byte FORMAT_VERSION = 1;
 
   /**
@@ -36,6 +39,10 @@ public final class BackupTail {
   private static final int MAX_BYTES = 32 << 20;
 
   private final ArrayDeque<byte[]> logEntries = new ArrayDeque<>();
+
+  /** The wall clock at which the last of {@link #logEntries} were applied. Not replicated. */
+  private final ArrayDeque<Long> applyTimesMillis = new ArrayDeque<>();
+
   private long byteCount;
   private long position;
   private long confirmedPosition;
@@ -166,6 +173,7 @@ public final class BackupTail {
   public void addLogEntry(LogEntry logEntry, byte[] bytes) {
     position++;
     logEntries.add(bytes);
+    applyTimesMillis.add(System.currentTimeMillis());
     byteCount += bytes.length;
     for (Command command : logEntry.commands()) {
       if (command instanceof Command.ConfirmBackup confirmation) {
@@ -176,6 +184,25 @@ public final class BackupTail {
     while (byteCount > MAX_BYTES || position - logEntries.size() < confirmedPosition) {
       byteCount -= logEntries.remove().length;
     }
+    while (applyTimesMillis.size() > logEntries.size()) {
+      applyTimesMillis.remove();
+    }
+  }
+
+  /** Call when leading starts: an earlier leader may have acknowledged before these times. */
+  void clearApplyTimes() {
+    applyTimesMillis.clear();
+  }
+
+  /**
+   * Returns a wall clock time before which no log entry after {@code lastPosition} was
+   * acknowledged, or {@link #UNKNOWN_TIME_MILLIS}. It only appears in the report of a recovery.
+   */
+  long getCompleteTimeMillis(long lastPosition) {
+    long index = applyTimesMillis.size() - (position - lastPosition);
+    return index < 0
+        ? UNKNOWN_TIME_MILLIS
+        : applyTimesMillis.stream().skip(index).findFirst().orElseGet(System::currentTimeMillis);
   }
 
   /**

@@ -146,6 +146,7 @@ public final class BackupWriter implements DirectoryBackup {
 
   /** Call once the epoch's first log entry is applied and the providers are checked. */
   public void start() {
+    tail.clearApplyTimes();
     durablePosition = tail.getConfirmedPosition();
     recoverablePosition = durablePosition;
     evidence.recordProof(durablePosition);
