@@ -34,6 +34,8 @@ import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -113,7 +115,9 @@ public final class ShardFixture implements Scheduler {
 
   public ShardFixture(long seed) throws Exception {
     random = SecureRandom.getInstance("SHA1PRNG");
-    random.setSeed(seed);
+    // setSeed(long) would ignore a seed of 0.
+    random.setSeed(
+        ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(seed).array());
     keyring = Keyring.generate(random);
     keys = new ShardKeys(0, () -> keyring);
     members.forEach(node -> disks.put(node, new HashMap<>()));
