@@ -24,6 +24,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,8 @@ import java.util.stream.Stream;
 final class ProviderDisks {
   /** Small enough that a few megabytes of records make segment files be recycled. */
   static final long CAPACITY_MIB = 64;
+
+  private static final int MAX_OPEN_ATTEMPTS = 5;
 
   private final LocalCluster nodes;
   private final Keyring keyring;
@@ -94,7 +97,7 @@ final class ProviderDisks {
 
   private Optional<byte[]> readShare(int provider, Label label) throws IOException {
     for (String name : nodes.getProviderNodeNames(provider)) {
-      try (var reader = ShareReader.open(nodes.getDataDirectory(name))) {
+      try (var reader = openReader(name)) {
         Optional<byte[]> share = reader.readShare(label);
         if (share.isPresent()) {
           return share;
@@ -102,6 +105,19 @@ final class ProviderDisks {
       }
     }
     return Optional.empty();
+  }
+
+  /** Retries, because the running node can delete a segment between its listing and its opening. */
+  private ShareReader openReader(String nodeName) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return ShareReader.open(nodes.getDataDirectory(nodeName));
+      } catch (NoSuchFileException e) {
+        if (attempt == MAX_OPEN_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Returns the entries of the XOR of {@code shares}, if it authenticates as {@code page}. */
