@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.pkitesting.X509Bundle;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.SocketException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -408,12 +412,25 @@ class VaultClientTest {
                   .setAttemptTimeout(Duration.ofHours(1)));
       try (var probe = listener.accept()) {
         probe.setSoTimeout(30_000);
-        assertThat(probe.getInputStream().readNBytes(15)).asString().isEqualTo("GET /v1/routing");
+        var reader =
+            new BufferedReader(
+                new InputStreamReader(probe.getInputStream(), StandardCharsets.US_ASCII));
+        assertThat(reader.lines().takeWhile(line -> !line.isEmpty()).toList().getFirst())
+            .startsWith("GET /v1/routing");
 
         client.close();
 
-        assertThat(probe.getInputStream().readAllBytes()).asString().endsWith("\r\n\r\n");
+        assertThat(isClosedByPeer(reader)).isTrue();
       }
+    }
+  }
+
+  /** TCP resets a connection that is closed with unread input, such as a TLS session ticket. */
+  private static boolean isClosedByPeer(BufferedReader reader) throws IOException {
+    try {
+      return reader.read() < 0;
+    } catch (SocketException e) {
+      return "Connection reset".equals(e.getMessage());
     }
   }
 
