@@ -52,6 +52,22 @@ class ClientCallTest extends RawHttpTestBase {
         .hasCauseInstanceOf(RefusedException.class);
   }
 
+  @Test
+  void closeAfterReopeningEndsUnfinishedCalls() {
+    CompletableFuture<?> fetch = sendUnansweredRequest(() -> client.getAsync("a"));
+    client
+        .getIoExecutors()
+        .getFirst()
+        .execute(
+            () -> {
+              client.reopenConnections();
+              client.close();
+            });
+
+    assertThatThrownBy(() -> fetch.get(30, TimeUnit.SECONDS))
+        .hasCauseInstanceOf(RefusedException.class);
+  }
+
   /** Keeps the I/O threads running, because their shutdown usually closes all channels too. */
   @Test
   void closeEndsCallsOnReplacedConnections() throws IOException {

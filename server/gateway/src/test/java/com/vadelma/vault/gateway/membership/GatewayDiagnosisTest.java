@@ -30,7 +30,12 @@ class GatewayDiagnosisTest {
         .allMatch(text -> text.contains("still votes"));
     cluster.stoppedNames.addAll(names);
     assertThat(cluster.createReport().problems())
-        .anyMatch(text -> text.startsWith("only 3 of 6 gateways answer"));
+        .hasSize(4)
+        .startsWith(
+            "gateway g3 is unreachable", "gateway g4 is unreachable", "gateway g5 is unreachable")
+        .last()
+        .asString()
+        .startsWith("only 3 of 6 gateways answer");
 
     cluster.nonVotingGateways = names;
     ClusterReport report = cluster.createReport();
