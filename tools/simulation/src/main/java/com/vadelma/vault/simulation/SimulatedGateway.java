@@ -159,6 +159,8 @@ final class SimulatedGateway implements SimulatedNode {
       cluster.logChecker.onWriteArrived(name, put.tag(), arrivalEventNumber);
     } else if (body instanceof SplitRequest.FillPlaceholder fill) {
       cluster.logChecker.onWriteArrived(name, fill.put().tag(), arrivalEventNumber);
+    } else if (body instanceof SplitRequest.PutCover cover) {
+      cluster.logChecker.onWriteArrived(name, cover.put().tag(), arrivalEventNumber);
     } else if (body instanceof SplitRequest.RemoveRecord remove) {
       cluster.logChecker.onWriteArrived(name, remove.tag(), arrivalEventNumber);
     }

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -14,88 +17,178 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
-import com.vadelma.vault.testing.ExpectedFailure;
+import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.shard.split.SplitCodec;
+import com.vadelma.vault.shard.split.SplitReply;
+import com.vadelma.vault.shard.split.SplitRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The providers guess that a request's record moves if the child puts a log batch just after it.
- * One of them withholds a few shares, and the transport allows no placeholders. That keeps the
- * split in its copy phase without copy traffic.
+ * The providers guess that a request's record moves if the child has more traffic than usual just
+ * after it. One of them withholds a few shares, and the transport rejects placeholders. That keeps
+ * the split in its copy phase without copy traffic.
  */
 class SplitWriteLeakageTest {
-  private static final String MEASURE = "advantage in guessing that a record moves";
+  private static final String MEASURE = "advantage of a guess from the child's ";
   private static final int WITHHELD_SHARE_COUNT = 8;
+  private static final int SAMPLE_COUNT = 90;
+  private static final int LARGE_BODY_BYTES = 3000;
 
   private final SimulatedCluster root = new SimulatedCluster(1, _ -> createScenario());
+  private final RecordLocator locator = new RecordLocator(root.getKeyring());
   private final RequestRecorder parentRecorder = new RequestRecorder();
   private final RequestRecorder childRecorder = new RequestRecorder();
   private final Set<Label> withheldLabels = new HashSet<>();
-  private final List<Operation> stores = new ArrayList<>();
+  private final List<Sample> fetches = new ArrayList<>();
   private SplitCluster cluster;
 
-  @BeforeEach
-  void startSplit() {
+  /** What the child sent after one operation on the parent. */
+  private record Sample(Operation operation, int requestCount, int logShareCount) {}
+
+  /** Without {@code allowsCover}, the parent treats the child like one of release 0.3.0. */
+  private record StalledTransport(SplitEnvironment.Transport delegate, boolean allowsCover)
+      implements SplitEnvironment.Transport {
+    @Override
+    public CompletableFuture<byte[]> sendRequest(int child, byte[] request) {
+      return SplitCodec.decodeRequest(request).body() instanceof SplitRequest.PutPlaceholder
+          ? CompletableFuture.completedFuture(
+              SplitCodec.encodeReply(SplitReply.of(SplitReply.Status.FAILED)))
+          : delegate.sendRequest(child, request);
+    }
+
+    @Override
+    public boolean allowsPlaceholders() {
+      return allowsCover;
+    }
+  }
+
+  @Test
+  void childTrafficShowsNeitherMovingRecordsNorMisses() {
+    startSplit(true);
+    listAttacks().forEach(Runnable::run);
+    assertAtChance(fetches, this::isMoving);
+  }
+
+  @Test
+  void eachAttackSucceedsWithoutCover() {
+    startSplit(false);
+    for (Runnable attack : listAttacks()) {
+      assertThatThrownBy(attack::run).hasMessageContaining(MEASURE);
+    }
+  }
+
+  private void startSplit(boolean allowsCover) {
     parentRecorder.attachTo(root);
-    cluster = new SplitCluster(root, transport -> transport::sendRequest);
+    cluster = new SplitCluster(root, transport -> new StalledTransport(transport, allowsCover));
     childRecorder.attachTo(cluster.shards.get(1));
     var clients = new SimulatedClients(root, new HistoryRecorder(1, root.events::getNowNanos), "r");
     assertThat(clients.storeAllRecords(SECONDS.toNanos(60))).isTrue();
     parentRecorder.responseFilter = this::withholdShares;
     cluster.startSplit();
     root.events.runFor(SECONDS.toNanos(10));
-
-    var locator = new RecordLocator(root.getKeyring());
-    for (int index = 0; index < 120; index++) {
-      byte[] id = ("new" + index).getBytes(UTF_8);
-      stores.add(new Operation.Store(locator.computeTag(id), Precondition.NONE, null, id, id));
-    }
   }
 
-  @Test
-  @ExpectedFailure(issue = "U2", message = MEASURE)
-  void storeDoesNotShowWhetherItsRecordMoves() {
-    guessMovingRecords(stores).assertAtChance(MEASURE);
-  }
-
-  @Test
-  void fetchDoesNotShowWhetherItsRecordMoves() {
-    stores.forEach(this::runOperation);
-    List<Operation> fetches =
-        stores.stream()
-            .<Operation>map(store -> new Operation.Fetch(store.tag(), Precondition.NONE, false))
-            .toList();
-
-    guessMovingRecords(fetches).assertAtChance(MEASURE);
-  }
-
-  private BinaryGuesses guessMovingRecords(List<Operation> operations) {
-    var guesses = new BinaryGuesses();
-    for (Operation operation : operations) {
-      childRecorder.clearEntries();
-      runOperation(operation);
-      guesses.addGuess(
-          childRecorder.entries.stream()
-              .anyMatch(
-                  entry ->
-                      entry.request() instanceof Request.Put put
-                          && put.stream() == Request.Put.Stream.LOG),
-          cluster.listOwners(operation.tag()).contains(cluster.shards.get(1)));
-    }
+  /** Runs the workload. Each result throws if its attack does better than chance. */
+  private List<Runnable> listAttacks() {
+    List<Sample> smallStores = runOperations(index -> createStore(index, 8));
+    List<Sample> misses = runMisses();
+    List<Sample> largeStores = runOperations(index -> createStore(index, LARGE_BODY_BYTES));
+    List<Sample> deletes =
+        runOperations(
+            index ->
+                new Operation.Delete(computeTag("new" + index), Precondition.NONE, createKey()));
+    var storesAndMisses = new ArrayList<>(misses);
+    smallStores.stream().filter(this::isMoving).forEach(storesAndMisses::add);
     assertThat(cluster.countCommittedSteps()).as("steps after the copy phase").isZero();
+    return List.of(
+        () -> assertAtChance(smallStores, this::isMoving),
+        () -> assertAtChance(largeStores, this::isMoving),
+        () -> assertAtChance(deletes, this::isMoving),
+        () -> assertAtChance(storesAndMisses, misses::contains));
+  }
+
+  private static void assertAtChance(List<Sample> samples, Predicate<Sample> truth) {
+    guessAboveMedian(samples, Sample::logShareCount, truth).assertAtChance(MEASURE + "log shares");
+    guessAboveMedian(samples, Sample::requestCount, truth).assertAtChance(MEASURE + "requests");
+  }
+
+  private static BinaryGuesses guessAboveMedian(
+      List<Sample> samples, ToIntFunction<Sample> measure, Predicate<Sample> truth) {
+    int median = samples.stream().mapToInt(measure).sorted().toArray()[samples.size() / 2];
+    var guesses = new BinaryGuesses();
+    samples.forEach(
+        sample -> guesses.addGuess(measure.applyAsInt(sample) > median, truth.test(sample)));
     return guesses;
   }
 
-  private void runOperation(Operation operation) {
+  private boolean isMoving(Sample sample) {
+    return cluster.listOwners(sample.operation().tag()).contains(cluster.shards.get(1));
+  }
+
+  private RecordTag computeTag(String id) {
+    return locator.computeTag(id.getBytes(UTF_8));
+  }
+
+  private IdempotencyKey createKey() {
+    return new IdempotencyKey(root.random.nextLong(), 0, 0);
+  }
+
+  private Operation createStore(int index, int bodyBytes) {
+    byte[] id = ("new" + index).getBytes(UTF_8);
+    return new Operation.Store(
+        locator.computeTag(id), Precondition.NONE, createKey(), id, new byte[bodyBytes]);
+  }
+
+  private Operation createFetch(String id) {
+    return new Operation.Fetch(computeTag(id), Precondition.NONE, false);
+  }
+
+  private List<Sample> runOperations(IntFunction<Operation> createOperation) {
+    return IntStream.range(0, SAMPLE_COUNT)
+        .mapToObj(createOperation)
+        .map(this::runOperation)
+        .toList();
+  }
+
+  /** Returns the fetches that read a page. */
+  private List<Sample> runMisses() {
+    var misses = new ArrayList<Sample>();
+    for (int index = 0; index < SAMPLE_COUNT; index++) {
+      int labelCount = parentRecorder.realReadLabels.size();
+      Sample sample = runOperation(createFetch("new" + index));
+      fetches.add(sample);
+      if (parentRecorder.realReadLabels.size() > labelCount) {
+        misses.add(sample);
+      }
+    }
+    return misses;
+  }
+
+  private Sample runOperation(Operation operation) {
+    childRecorder.clearEntries();
     var outcomes = new ArrayList<Outcome>();
     root.drawLeader().submitOperation(operation, outcomes::add);
     root.events.runFor(MILLISECONDS.toNanos(200));
-    assertThat(outcomes).singleElement().isInstanceOfAny(Outcome.Stored.class, Outcome.Found.class);
+    assertThat(outcomes)
+        .singleElement()
+        .isInstanceOfAny(Outcome.Stored.class, Outcome.Found.class, Outcome.Deleted.class);
+    int logShareCount = 0;
+    for (RequestRecorder.Entry entry : childRecorder.entries) {
+      if (entry.request() instanceof Request.Put put && put.stream() == Request.Put.Stream.LOG) {
+        logShareCount += put.labels().size();
+      }
+    }
+    return new Sample(operation, childRecorder.entries.size(), logShareCount);
   }
 
   private void withholdShares(

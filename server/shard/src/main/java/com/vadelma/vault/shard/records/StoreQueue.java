@@ -96,11 +96,19 @@ public final class StoreQueue {
 
   void addStore(PendingOperation pending, Operation.Store request) {
     nextVersion += nextVersion == Precondition.ABSENT ? 1 : 0;
-    addStore(pending, request, nextVersion++);
+    admitStore(pending, request, nextVersion++, false);
   }
 
-  /** Any earlier store of {@code version} must have ended, and have had the same content. */
+  /**
+   * Any earlier store of {@code version} must have ended, and have had the same content. The store
+   * takes its pages even if its precondition is expected to fail.
+   */
   void addStore(PendingOperation pending, Operation.Store request, long version) {
+    admitStore(pending, request, version, true);
+  }
+
+  private void admitStore(
+      PendingOperation pending, Operation.Store request, long version, boolean isImport) {
     var store = new PendingStore(leader, accounting, pending, request, version);
     int versionCount = request.precondition().countVersions();
     if (turns.size() + attachedCount >= MAX_QUEUED_STORES
@@ -112,7 +120,7 @@ public final class StoreQueue {
     conditionVersionCount += versionCount;
     pending.onAbandoned = store::onAbandoned;
     LatestStore previous = latestStores.get(request.tag());
-    if (isExpectedToFail(request, previous)) {
+    if (!isImport && isExpectedToFail(request, previous)) {
       attachFailingStore(store);
     } else if (store.fragmentCount > MAX_SUPERSEDING_FRAGMENTS) {
       store.requestBatch();

@@ -39,6 +39,11 @@ final class ChildSession {
     return transport.allowsPlaceholders();
   }
 
+  /** A child of release 0.3.0 knows neither placeholders nor cover. */
+  boolean allowsCover() {
+    return transport.allowsPlaceholders();
+  }
+
   boolean hasEnded() {
     return hasEnded;
   }

@@ -14,6 +14,7 @@ import com.vadelma.vault.shard.split.SplitRequest.Activate;
 import com.vadelma.vault.shard.split.SplitRequest.PutResults;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +119,34 @@ final class HandoverAttempt {
     return records == null ? 0 : records.getFailedRecordCount();
   }
 
-  void onCommandApplied(Command command, Result result) {
+  void onCommandsApplied(List<Command> commands, List<Result> commandResults) {
+    boolean hasLogPages = false;
+    boolean hasStoredEntry = false;
+    for (int index = 0; index < commands.size(); index++) {
+      Command command = commands.get(index);
+      Result result = commandResults.get(index);
+      onCommandApplied(command, result);
+      hasLogPages |= command instanceof Command.AddLogPages;
+      hasStoredEntry |=
+          command instanceof Command.StageFragment
+              || (command instanceof Command.Store && result.changesRecord());
+    }
+    if (hasLogPages && !hasStoredEntry) {
+      requestCover(CoverCopier::onEmptyBatchLogged);
+    }
+  }
+
+  /** From SETTLING on, no write of the class is applied, so none needs to be hidden. */
+  private void requestCover(Consumer<CoverCopier> queueCopy) {
+    if (records != null && (phase == Phase.COPYING || phase == Phase.BLOCKING)) {
+      queueCopy.accept(records.getCover());
+      if (results != null) {
+        results.requestCover();
+      }
+    }
+  }
+
+  private void onCommandApplied(Command command, Result result) {
     switch (command) {
       case Command.Store store -> onWriteApplied(store.tag(), store.key(), result);
       case Command.UnwrittenStore store -> onWriteApplied(store.tag(), store.key(), result);
@@ -128,10 +156,17 @@ final class HandoverAttempt {
   }
 
   private void onWriteApplied(RecordTag tag, @Nullable IdempotencyKey key, Result result) {
-    if (records == null
-        || result.repeated()
-        || result.status() == Result.Status.REJECTED
-        || !handover.hashClass().containsTag(tag)) {
+    if (records == null || result.repeated() || result.status() == Result.Status.REJECTED) {
+      return;
+    }
+    boolean isInClass = handover.hashClass().containsTag(tag);
+    requestCover(
+        cover -> {
+          if (!isInClass && result.changesRecord()) {
+            cover.onRecordChanged(tag);
+          }
+        });
+    if (!isInClass) {
       return;
     }
     if (phase == Phase.FREEZING) {

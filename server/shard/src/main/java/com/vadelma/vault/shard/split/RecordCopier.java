@@ -37,10 +37,10 @@ final class RecordCopier {
   private static final int MAX_SCAN_COPIES = 64;
 
   /** The same for changed records, whose copies must keep up with clients' writes. */
-  private static final int MAX_CHANGE_COPIES = 256;
+  static final int MAX_CHANGE_COPIES = 256;
 
   /** No copy starts while those in progress hold more. */
-  private static final long MAX_BYTES_IN_PROGRESS = 2L * Operation.MAX_BODY_BYTES;
+  static final long MAX_BYTES_IN_PROGRESS = 2L * Operation.MAX_BODY_BYTES;
 
   /** Beyond this the session ends, and the next one's scan finds the changes. */
   private static final int MAX_CHANGED_TAGS = 65_536;
@@ -56,6 +56,7 @@ final class RecordCopier {
   private final ChildSession session;
   private final HashClass hashClass;
   private final SliceCursor cursor;
+  private final CoverCopier cover;
   private final SequencedSet<RecordTag> scannedTags = new LinkedHashSet<>();
   private final SequencedSet<RecordTag> changedTags = new LinkedHashSet<>();
   private final Map<RecordTag, Copy> copies = new HashMap<>();
@@ -94,6 +95,11 @@ final class RecordCopier {
     this.session = session;
     this.hashClass = hashClass;
     cursor = new SliceCursor(Math.max(records.getRecordCount(), childRecordCount), context.random);
+    cover = new CoverCopier(context, records, operations, session, this::startDueRequests);
+  }
+
+  CoverCopier getCover() {
+    return cover;
   }
 
   int getScannedPercent() {
@@ -133,6 +139,10 @@ final class RecordCopier {
   void startDueRequests() {
     while (copies.size() - scanCopyCount < MAX_CHANGE_COPIES && canStartCopy(changedTags)) {
       startCopy(changedTags.removeFirst(), () -> {});
+    }
+    // Cover must not make the copies of changed records fall behind.
+    if (changedTags.isEmpty()) {
+      cover.startDueRequests();
     }
     while (scanCopyCount < MAX_SCAN_COPIES && canStartCopy(scannedTags)) {
       scanCopyCount++;

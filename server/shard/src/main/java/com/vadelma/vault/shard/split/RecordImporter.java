@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * recovery ends it, and the parent compares the two directories again.
  */
 final class RecordImporter {
+  /** No version is in an empty {@code If-Match} list. */
+  private static final Precondition NEVER_SATISFIED = new Precondition(new long[0], null);
+
   private final Directory directory;
   private final SplitEnvironment environment;
   private final HandoverOperations operations;
@@ -73,6 +76,11 @@ final class RecordImporter {
               new SplitReply(Status.DONE, 0, 0, directory.getRecords().listVersions(slice)));
       case PutRecord(RecordTag tag, Outcome.Found record) -> writeRecord(tag, record, callback);
       case RemoveRecord(RecordTag tag) -> writeRecord(tag, null, callback);
+      case SplitRequest.PutCover(PutRecord put) ->
+          operations.importRecord(
+              createStore(put.tag(), NEVER_SATISFIED, put.record()),
+              put.record().version(),
+              _ -> callback.accept(SplitReply.of(Status.DONE)));
       case SplitRequest.PutPlaceholder(var command) -> writePlaceholder(command, callback);
       case SplitRequest.ListPlaceholders _, SplitRequest.FillPlaceholder _ ->
           callback.accept(SplitReply.of(Status.FAILED));
@@ -132,16 +140,19 @@ final class RecordImporter {
             operations.commitCommands(List.of(), sendReply);
           }
         };
-    if (hasVersion(tag, version)) {
-      sendReply.run();
-    } else if (record == null) {
+    if (record == null) {
       operations.submitOperation(new Operation.Delete(tag, Precondition.NONE, null), onOutcome);
+    } else if (hasVersion(tag, version)) {
+      sendReply.run();
     } else {
-      var store =
-          new Operation.Store(
-              tag, Precondition.NONE, null, record.id(), record.body(), record.mediaType());
-      operations.importRecord(store, version, onOutcome);
+      operations.importRecord(createStore(tag, Precondition.NONE, record), version, onOutcome);
     }
+  }
+
+  private static Operation.Store createStore(
+      RecordTag tag, Precondition precondition, Outcome.Found record) {
+    return new Operation.Store(
+        tag, precondition, null, record.id(), record.body(), record.mediaType());
   }
 
   private void writePlaceholder(Command.ImportPlaceholder command, Consumer<SplitReply> callback) {

@@ -33,6 +33,7 @@ final class ResultCopier {
   private final ArrayDeque<Command.ImportResult> queue = new ArrayDeque<>();
 
   private boolean isSending;
+  private boolean isCoverDue;
 
   ResultCopier(
       Directory directory,
@@ -60,6 +61,11 @@ final class ResultCopier {
     }
   }
 
+  /** Causes a request even if no result is queued. */
+  void requestCover() {
+    isCoverDue = true;
+  }
+
   void startDueRequests() {
     if (isSending) {
       return;
@@ -68,7 +74,8 @@ final class ResultCopier {
       queue.addAll(directory.listSavedResults(cursor.getSlice()));
       cursor.advanceSlice();
     }
-    if (!queue.isEmpty()) {
+    if (!queue.isEmpty() || isCoverDue) {
+      isCoverDue = false;
       List<Command.ImportResult> batch = queue.stream().limit(MAX_RESULTS_PER_REQUEST).toList();
       isSending = true;
       operations.awaitBackup(() -> sendResults(batch));

@@ -50,6 +50,7 @@ public final class SplitCodec {
   private static final byte PUT_PLACEHOLDER = 7;
   private static final byte LIST_PLACEHOLDERS = 8;
   private static final byte FILL_PLACEHOLDER = 9;
+  private static final byte PUT_COVER = 10;
 
   private interface FieldWriter {
     void writeFields(DataOutputStream output) throws IOException;
@@ -145,6 +146,10 @@ public final class SplitCodec {
         output.writeByte(FILL_PLACEHOLDER);
         writeRecord(output, put.tag(), put.record());
       }
+      case SplitRequest.PutCover(PutRecord put) -> {
+        output.writeByte(PUT_COVER);
+        writeRecord(output, put.tag(), put.record());
+      }
       case PutPlaceholder(Command.ImportPlaceholder(RecordTag tag, long version, int size)) -> {
         output.writeByte(PUT_PLACEHOLDER);
         writeTag(output, tag);
@@ -178,6 +183,7 @@ public final class SplitCodec {
       case LIST_VERSIONS -> new ListVersions(new TableSlice(input.readInt(), input.readInt()));
       case PUT_RECORD -> readRecord(input);
       case FILL_PLACEHOLDER -> new FillPlaceholder(readRecord(input));
+      case PUT_COVER -> new SplitRequest.PutCover(readRecord(input));
       case PUT_PLACEHOLDER ->
           new PutPlaceholder(
               new Command.ImportPlaceholder(readTag(input), input.readLong(), input.readInt()));

@@ -26,7 +26,10 @@ public record SplitRequest(long session, long generation, Body body) {
   /** Stores a record under the version that it has in the parent. */
   public record PutRecord(RecordTag tag, Outcome.Found record) implements Body {}
 
-  /** Deletes a record that the parent no longer has. */
+  /** Logs the pages of a record of zeros, and does not store it. */
+  public record PutCover(PutRecord put) implements Body {}
+
+  /** Deletes a record that the parent no longer has. An absent one causes the same traffic. */
   public record RemoveRecord(RecordTag tag) implements Body {}
 
   /** Adds a record that the parent cannot read. The parent keeps its pages. */

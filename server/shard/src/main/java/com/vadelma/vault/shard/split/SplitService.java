@@ -108,8 +108,8 @@ public final class SplitService {
   }
 
   public void onCommandsApplied(List<Command> commands, List<Result> results) {
-    for (int index = 0; attempt != null && index < commands.size(); index++) {
-      attempt.onCommandApplied(commands.get(index), results.get(index));
+    if (attempt != null) {
+      attempt.onCommandsApplied(commands, results);
     }
   }
 

@@ -75,6 +75,8 @@ class SplitCodecTest {
         new SplitRequest.ListVersions(new TableSlice(random.nextInt(100), 100)),
         new SplitRequest.PutRecord(
             tag, new Outcome.Found(random.nextLong(), new byte[] {1}, body, mediaType)),
+        new SplitRequest.PutCover(
+            new SplitRequest.PutRecord(tag, new Outcome.Found(1, new byte[1], body, mediaType))),
         new SplitRequest.RemoveRecord(tag),
         new SplitRequest.PutResults(
             List.of(new Command.ImportResult(key, Result.Status.CREATED, random.nextLong()))),
