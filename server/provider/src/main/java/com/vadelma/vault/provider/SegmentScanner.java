@@ -39,7 +39,10 @@ final class SegmentScanner {
     while (offset + ChunkFormat.ALIGNMENT <= segment.fileBytes) {
       int start = moveWindow(offset);
       ChunkFormat.Header header = ChunkFormat.parseHeader(window, start, segment, offset);
-      if (header != null && (chunks.isEmpty() || header.sequence() == segment.sequence)) {
+      if (header != null && (chunks.isEmpty() || header.sequence() >= segment.sequence)) {
+        // After a lost write, stale chunks of a recycled file precede the current ones. Either may
+        // be acknowledged, so both are kept, and compaction verifies them.
+        segment.isDamaged |= !chunks.isEmpty() && header.sequence() > segment.sequence;
         segment.stream = header.stream();
         segment.sequence = header.sequence();
         chunks.add(header.chunk());

@@ -37,6 +37,24 @@ class DiskDamageTest {
     assertAllSharesSurviveARestart();
   }
 
+  /** The file's first block keeps the header of its earlier use, with a lower sequence. */
+  @Test
+  void lostFirstWriteOfARecycledFileCostsOnlyItsChunk() throws IOException {
+    Request.Put deletedPut = createPut(random, createLabel(random), 1);
+    node.call(deletedPut);
+    var staleBlock = ByteBuffer.allocate(StreamWriter.BLOCK_BYTES);
+    node.disk.openFile(1).read(staleBlock, 0);
+    node.restart();
+    node.call(createPut(random, createLabel(random), 1));
+    Request.Put laterPut = createPut(random, createLabel(random), 10);
+    node.call(laterPut);
+
+    node.disk.openFile(2).write(staleBlock.flip(), 0);
+    node.restart();
+
+    assertThat(node.countServedShares(laterPut)).isEqualTo(10);
+  }
+
   @Test
   void readErrorFailsTheStartAndChangesNoFile() {
     node.call(put);
