@@ -93,11 +93,14 @@ public final class GatewayRecovery {
         }
       }
       for (MemberSeed seed : seeds) {
+        RestoredShard restored = seed.restored();
         GroupSeeder.seedMember(
             seed.directory(),
             seed.shard(),
             seed.members(),
-            seed.restored() == null ? null : seed.restored().checkpoint(),
+            restored == null
+                ? null
+                : new GroupSeeder.Seed(restored.checkpoint(), restored.lastTerm()),
             Instant.now());
       }
     }

@@ -12,6 +12,7 @@ import com.vadelma.vault.consensus.transport.CheckpointTransfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -32,6 +33,16 @@ public final class GroupSeeder {
   private static final Pattern REPLACED_PATTERN =
       Pattern.compile("shard-\\d+\\.replaced-(\\d{1,18})");
 
+  /** Exceeds the terms of any group since its seed, and its entries at 100,000 per second. */
+  private static final Duration SLOW_CLOCK_MARGIN = Duration.ofDays(30);
+
+  /**
+   * A restored state.
+   *
+   * @param lastTerm the highest term of its log entries, or 0
+   */
+  public record Seed(Checkpoint checkpoint, long lastTerm) {}
+
   private GroupSeeder() {}
 
   /** Returns whether {@code directory} holds files of {@code shard}. */
@@ -50,10 +61,10 @@ public final class GroupSeeder {
   /**
    * Replaces the files of {@code shard}; the old ones are renamed, and kept for a time.
    *
-   * @param checkpoint the state, at exactly one of {@code members}; null at the others
+   * @param seed the state, at exactly one of {@code members}; null at the others
    */
   public static void seedMember(
-      Path directory, int shard, List<String> members, @Nullable Checkpoint checkpoint, Instant now)
+      Path directory, int shard, List<String> members, @Nullable Seed seed, Instant now)
       throws IOException {
     GroupStorage storage = GroupStorage.locateGroup(directory, shard);
     if (hasGroup(directory, shard)) {
@@ -61,12 +72,16 @@ public final class GroupSeeder {
     }
     DurableFiles.createDirectories(storage.getLogDirectory());
     new VoteThreshold(storage.getVoteThresholdFile()).raiseMinimumDurably(GroupStorage.FIRST_ENTRY);
-    if (checkpoint == null) {
+    if (seed == null) {
       return;
     }
     // Derives the term and the index from the clock, so that they exceed those of any old disk that
-    // comes back later.
-    TermIndex lastEntry = TermIndex.valueOf(now.getEpochSecond(), now.toEpochMilli() * 100);
+    // comes back later. After an earlier seed, lastTerm shows a clock that is behind that seed's.
+    Instant time =
+        now.getEpochSecond() > seed.lastTerm()
+            ? now
+            : Instant.ofEpochSecond(seed.lastTerm()).plus(SLOW_CLOCK_MARGIN);
+    TermIndex lastEntry = TermIndex.valueOf(time.getEpochSecond(), time.toEpochMilli() * 100);
     LogEntryProto configuration =
         LogEntryProto.newBuilder()
             .setTerm(lastEntry.getTerm())
@@ -80,7 +95,7 @@ public final class GroupSeeder {
             .build();
     try (var channel = CheckpointTransfer.createFile(storage.getTemporaryCheckpointFile())) {
       CheckpointFile.writeDurably(
-          channel, new CheckpointFile.Header(lastEntry, configuration), checkpoint);
+          channel, new CheckpointFile.Header(lastEntry, configuration), seed.checkpoint());
     }
     Files.move(storage.getTemporaryCheckpointFile(), storage.getSeedFile());
     DurableFiles.syncDirectory(storage.root());

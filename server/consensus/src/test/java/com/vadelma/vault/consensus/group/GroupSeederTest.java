@@ -3,9 +3,11 @@ package com.vadelma.vault.consensus.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.consensus.group.GroupSeeder.Seed;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,21 @@ class GroupSeederTest {
   }
 
   @Test
+  void secondSeedWithASlowClockReplacesAnOldDisk() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      seedMembers(cluster, commitAndStop(cluster), 3);
+      commitAndStop(cluster);
+      cluster.nodes.getLast().saveDisk();
+      seedMembers(cluster, commitAndStop(cluster), 2, Instant.now().minus(Duration.ofHours(2)));
+      cluster.nodes.getLast().rollBackDisk();
+
+      cluster.startAll();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
   void seededMajorityServesAfterAnOverrideAndAdmitsALateMember() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       seedMembers(cluster, commitAndStop(cluster), 2);
@@ -63,20 +80,24 @@ class GroupSeederTest {
     }
   }
 
-  private static Checkpoint commitAndStop(TestCluster cluster) throws Exception {
+  private static Seed commitAndStop(TestCluster cluster) throws Exception {
     cluster.startAll();
     assertThat(cluster.findLostValues()).isEmpty();
     Checkpoint checkpoint = cluster.nodes.getFirst().replicas.get(0).captureCheckpoint();
+    long term = cluster.nodes.getFirst().getStatus().term();
     cluster.nodes.forEach(Node::stop);
-    return checkpoint;
+    return new Seed(checkpoint, term);
   }
 
-  private static void seedMembers(TestCluster cluster, Checkpoint checkpoint, int count)
+  private static void seedMembers(TestCluster cluster, Seed seed, int count) throws IOException {
+    seedMembers(cluster, seed, count, Instant.now());
+  }
+
+  private static void seedMembers(TestCluster cluster, Seed seed, int count, Instant now)
       throws IOException {
     List<String> members = cluster.nodes.stream().map(node -> node.name).toList();
     for (int i = 0; i < count; i++) {
-      GroupSeeder.seedMember(
-          cluster.nodes.get(i).directory, 0, members, i == 0 ? checkpoint : null, Instant.now());
+      GroupSeeder.seedMember(cluster.nodes.get(i).directory, 0, members, i == 0 ? seed : null, now);
     }
   }
 }

@@ -51,6 +51,7 @@ public final class BackupRestorer {
    * A rebuilt shard.
    *
    * @param checkpoint the state to start the shard's group from
+   * @param lastTerm the highest Raft term of the restored log entries, or 0
    * @param backupTime no store acknowledged before it is missing; null if no batch was restored
    * @param keyGeneration the newest generation that the restored state uses, or 0
    * @param damage why acknowledged deletes or older stores may be missing; empty if none are
@@ -58,6 +59,7 @@ public final class BackupRestorer {
    */
   public record RestoredShard(
       Checkpoint checkpoint,
+      long lastTerm,
       long recordCount,
       @Nullable Instant backupTime,
       int keyGeneration,
@@ -66,7 +68,7 @@ public final class BackupRestorer {
     /** Returns a copy without damage, for a shard that has acknowledged nothing. */
     public RestoredShard dismissDamage() {
       return new RestoredShard(
-          checkpoint, recordCount, backupTime, keyGeneration, List.of(), children);
+          checkpoint, lastTerm, recordCount, backupTime, keyGeneration, List.of(), children);
     }
   }
 
@@ -107,6 +109,7 @@ public final class BackupRestorer {
   private long confirmedPosition;
   private int keyGeneration;
   private long position;
+  private long lastTerm;
   private long lastDataExtent = -1;
   private @Nullable Instant backupTime;
 
@@ -420,6 +423,7 @@ public final class BackupRestorer {
   private boolean applyLogEntry(LogEntry logEntry) {
     boolean isApplied = directory.applyLogEntry(logEntry.term(), logEntry) != null;
     position += isApplied ? 1 : 0;
+    lastTerm = Math.max(lastTerm, logEntry.term());
     return isApplied;
   }
 
@@ -438,6 +442,7 @@ public final class BackupRestorer {
     directory.getPages().skipExtentNumbersBelow(lastDataExtent + ExtentProofs.EXTENT_NUMBER_MARGIN);
     return new RestoredShard(
         tail.createCheckpoint(directory),
+        lastTerm,
         directory.getRecordCount(),
         backupTime,
         keyGeneration,
