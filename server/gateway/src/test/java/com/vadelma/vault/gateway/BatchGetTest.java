@@ -61,6 +61,18 @@ class BatchGetTest extends FakeClusterTestBase {
     }
   }
 
+  /** Each group of 64 ids would wait 1.75 s. */
+  @Test
+  void batchWaitsForAMissingLeaderOnlyOnce() throws IOException {
+    cluster.electLeader(-1);
+    long startNanos = System.nanoTime();
+
+    JsonNode records = fetchResults(createBatch(1, createIds("leaderless", 1024)));
+
+    assertThat(records.findValuesAsText("code")).hasSize(1024).containsOnly("no_leader");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(14));
+  }
+
   @Test
   void invalidRequestIsRefusedAsAWhole() throws IOException {
     List<String> ids = List.of("a");

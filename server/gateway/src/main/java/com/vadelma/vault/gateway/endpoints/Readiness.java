@@ -35,7 +35,8 @@ public record Readiness(
    * too.
    */
   public boolean isReady() {
-    return listGatewayProblems().isEmpty() && countUnavailableShards() < countShards();
+    return listGatewayProblems().isEmpty()
+        && streamStatuses().allMatch(status -> status.isAnyShardServed(countShards()));
   }
 
   /** Returns the number of shards whose operations this gateway would refuse now. */

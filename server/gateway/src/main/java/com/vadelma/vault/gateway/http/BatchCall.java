@@ -8,6 +8,7 @@ import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import io.netty.buffer.ByteBuf;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -130,6 +131,9 @@ class BatchCall extends ApiCall {
     /** Set once a record has found no memory. It answers the fetches that have not started. */
     private @Nullable Problem omissionCause;
 
+    /** The shards for which a fetch has waited in vain. Their remaining ids do not wait again. */
+    private final BitSet leaderlessShards = new BitSet();
+
     /** Guards {@link #startFetchesOrReply} against a fetch that finishes while it is started. */
     private boolean isStarting;
 
@@ -166,11 +170,19 @@ class BatchCall extends ApiCall {
     }
 
     private void routeFetch(int index, int maxBodyBytes, Consumer<Outcome> callback) {
-      RecordTag tag = context.getLocator().computeTag(ids.get(index));
       context
           .getRouter()
           .routeOperation(
-              new Operation.Fetch(tag, Precondition.NONE, false, maxBodyBytes), callback);
+              new Operation.Fetch(computeTag(index), Precondition.NONE, false, maxBodyBytes),
+              callback);
+    }
+
+    private RecordTag computeTag(int index) {
+      return context.getLocator().computeTag(ids.get(index));
+    }
+
+    private int selectShard(int index) {
+      return context.getRouter().selectShard(computeTag(index));
     }
 
     /** Holds {@code size} bytes of the reply while the record is read. */
@@ -201,6 +213,9 @@ class BatchCall extends ApiCall {
       if (!caller.mayUseId(ids.get(index))) {
         return Problem.FORBIDDEN;
       }
+      if (!leaderlessShards.isEmpty() && leaderlessShards.get(selectShard(index))) {
+        return Problem.NO_LEADER;
+      }
       return omissionCause;
     }
 
@@ -209,7 +224,12 @@ class BatchCall extends ApiCall {
         case Outcome.Found record -> addRecord(index, record);
         case Outcome.Metadata metadata -> fetchLargeRecord(index, metadata.size());
         case Outcome.NotFound _ -> failFetch(index, Problem.RECORD_NOT_FOUND);
-        case Outcome.Refused(var cause) -> failFetch(index, Problem.fromRefusal(cause));
+        case Outcome.Refused(var cause) -> {
+          if (cause == Outcome.RefusalCause.NOT_LEADER) {
+            leaderlessShards.set(selectShard(index));
+          }
+          failFetch(index, Problem.fromRefusal(cause));
+        }
         default ->
             throw new IllegalStateException(
                 "an unconditional fetch ended as " + outcome.getClass().getSimpleName());

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.routing;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * What one router knows of the cluster.
@@ -37,5 +38,12 @@ public record RouterStatus(
   /** Returns whether an operation on {@code shard} is served, at once or after a transfer. */
   public boolean acceptsOperations(int shard) {
     return transferringShards.contains(shard) || describeProblem(shard).isEmpty();
+  }
+
+  /** Returns whether some shard accepts operations. An inactive child gets none of its own. */
+  public boolean isAnyShardServed(int shardCount) {
+    return IntStream.range(0, shardCount)
+        .filter(shard -> !leaders.containsKey(shard) || !leaders.get(shard).isInactive())
+        .anyMatch(this::acceptsOperations);
   }
 }

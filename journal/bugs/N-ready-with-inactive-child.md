@@ -1,0 +1,29 @@
+# `/readyz` succeeded during a split while nothing was served
+
+## Found by
+
+A model that wrote none of the code, reading the splits of 0.3.0. The test first reproduced it.
+
+## Symptom
+
+During a split of the only shard, `/readyz` was 200 although the parent refused everything.
+
+## Cause
+
+A child that was not yet active counted as a served shard.
+
+## Fix
+
+Readiness needs an active shard that accepts operations.
+
+## Test
+
+`RouterStatusTest`.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None.
