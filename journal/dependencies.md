@@ -34,10 +34,10 @@ classes of field arithmetic). Not checked: the JDK, the annotation jars, Maven p
 - **The JDBC driver trusts the lengths that a server declares**, up to 2 GB. A [filter](lying-nodes.md#postgresql-messages)
   checks each message before the driver reads it. It mirrors how version 42.7.15 parses, so compare them at an upgrade.
 - **Jackson's table of property names** can be made slow or large (CVE-2026-160080, 160388 and 161181, for
-  2.23.2). That release was not served on 9 January 2027, in two tries. The release notes and commit titles were read; no exploit was run for the first two rows.
+  2.23.2). That release was not served on 9 January 2027, in three tries. The release notes and commit titles were read; no exploit was run for the first two rows.
 
   | Advisory | Fault | Reach |
   | --- | --- | --- |
-  | 160080 | Names that collide in the table for bytes | Only with a valid token or an imported file, and within one body, since [each has its own table](bugs/H02-client-exhausts-gateway.md). A FHIR resource has at most 8,192 distinct keys of 256 bytes, an envelope ends at its first unknown key, and a large body is parsed off the event loops. |
-  | 160388 | The same in the table for characters, and its merge into the shared table | A [batch request](batch-get.md) is parsed without a table. An envelope, FHIR batch or admin body in UTF-16 gets one, which is never shared. |
+  | 160080 | Names that collide in the table for bytes | Not reachable. Records, FHIR resources, batches and admin bodies are [parsed without a table](bugs/H12-colliding-keys.md). An envelope ends at its first unknown key, so its table holds at most three. |
+  | 160388 | The same in the table for characters, and its merge into the shared table | Not reachable, in the same way. |
   | 161181 | The shared table keeps long names | Not reachable from records or requests: none is parsed with a shared factory, [also in `import` and `export`](bugs/H12-shared-key-table.md). Peers' messages, manifests and a gateway's responses are. |

@@ -1,12 +1,14 @@
 package com.vadelma.vault.cli.transfer;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.vadelma.vault.common.UntrustedJsonFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -45,13 +47,11 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
     }
   }
 
-  /** Each parser needs its own, because a factory keeps and copies every key that it has parsed. */
   static JsonFactory createFactory() {
-    return JsonFactory.builder()
-        .disable(JsonFactory.Feature.CHARSET_DETECTION)
-        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-        .streamReadConstraints(CONSTRAINTS)
-        .build();
+    return new UntrustedJsonFactory(
+        new JsonFactoryBuilder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .streamReadConstraints(CONSTRAINTS));
   }
 
   byte[] copyBytes() {
@@ -150,7 +150,7 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
     String position =
         location == null
             ? ""
-            : " near byte "
+            : " near character "
                 + location.getColumnNr()
                 + (location.getLineNr() > 1 ? " of line " + location.getLineNr() : "");
     return new BadLineException(

@@ -3,8 +3,10 @@ package com.vadelma.vault.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.sun.management.ThreadMXBean;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
@@ -14,6 +16,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,5 +150,29 @@ class StreamExportTest {
             new SequenceInputStream(
                 new ByteArrayInputStream(line), openText(END_LINE.formatted(1)));
     new Exporter(source, 24, 24, false, System.err).exportToStream(OutputStream.nullOutputStream());
+  }
+
+  /** A table would return the same instance for a repeated key. */
+  @Test
+  void keysOfARecordEnterNoTable() throws Exception {
+    byte[] line = "{\"a\":{\"a\":1}}".getBytes(UTF_8);
+    try (JsonParser parser = JsonSlice.createFactory().createParser(line)) {
+      parser.nextToken();
+      String outerKey = parser.nextFieldName();
+      parser.nextToken();
+
+      assertThat(parser.nextFieldName()).isEqualTo("a").isNotSameAs(outerKey);
+    }
+  }
+
+  /** Release 0.3.0 stores each line as {@link LineReader} returns it. */
+  @Test
+  @ExpectedFailure(issue = "N-marker-in-old-import", message = "the record that 0.3.0 imports")
+  void firstLineOfPlainOutputIsExactlyItsRecord() throws Exception {
+    byte[] line = new LineReader(openText(exportResources())).readLine();
+
+    assertThat(new String(Objects.requireNonNull(line), UTF_8))
+        .as("the record that 0.3.0 imports")
+        .isIn(RESOURCES.values());
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.vadelma.vault.common.UntrustedJsonFactory;
 
 /**
  * Limits the parsers of JSON that a client wrote. Each body needs a factory of its own, because a
@@ -20,6 +21,11 @@ final class ClientJson {
 
   private ClientJson() {}
 
+  static JsonFactory createFactory() {
+    return new UntrustedJsonFactory(createFactoryBuilder());
+  }
+
+  /** The caller must wrap it in {@link UntrustedJsonFactory}, or stop after a few keys. */
   static JsonFactoryBuilder createFactoryBuilder() {
     return new JsonFactoryBuilder()
         .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)

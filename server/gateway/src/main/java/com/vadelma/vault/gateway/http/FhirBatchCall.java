@@ -65,9 +65,7 @@ final class FhirBatchCall extends BatchCall {
   private static List<BundleEntry> parseEntries(byte[] body) {
     Bundle bundle;
     try {
-      bundle =
-          Json.fromBytes(
-              Json.MAPPER, ClientJson.createFactoryBuilder().build(), body, Bundle.class);
+      bundle = Json.fromBytes(Json.MAPPER, ClientJson.createFactory(), body, Bundle.class);
     } catch (IllegalArgumentException e) {
       throw new ProblemException(
           Problem.INVALID_ARGUMENT,

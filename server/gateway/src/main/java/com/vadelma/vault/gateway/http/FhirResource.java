@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.vadelma.vault.common.UntrustedJsonFactory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class FhirResource {
   static final String MEDIA_TYPE = "application/fhir+json";
 
-  /** Bounds Jackson's table of keys, without which it reports no byte offsets. */
+  /** Bounds the memory of the check for duplicate keys. */
   static final int MAX_DISTINCT_KEYS = 8192;
 
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
@@ -49,7 +50,8 @@ final class FhirResource {
   static @Nullable FhirResource parseBody(byte[] body) {
     var resource = new FhirResource(body);
     JsonFactory factory =
-        ClientJson.createFactoryBuilder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+        new UntrustedJsonFactory(
+            ClientJson.createFactoryBuilder().disable(JsonFactory.Feature.CHARSET_DETECTION));
     try (JsonParser parser = factory.createParser(body)) {
       expectToken(parser, JsonToken.START_OBJECT);
       resource.readFields(parser);

@@ -85,7 +85,7 @@ public record Route(
     /** Refuses unknown keys and values of another type, so that no restriction is ignored. */
     public <T> T parseBody(Class<T> type) {
       try {
-        return Json.fromBytes(STRICT_MAPPER, ClientJson.createFactoryBuilder().build(), body, type);
+        return Json.fromBytes(STRICT_MAPPER, ClientJson.createFactory(), body, type);
       } catch (IllegalArgumentException e) {
         throw new ProblemException(Problem.INVALID_ARGUMENT, describeInvalidBody(e));
       }

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
@@ -76,5 +77,18 @@ class FhirResourceTest {
       members.add(("\"%0" + keyBytes + "d\":0").formatted(index));
     }
     return FhirResource.parseBody(members.toString().getBytes(UTF_8));
+  }
+
+  /** A table would return the same instance for a repeated key. */
+  @Test
+  void clientsKeysEnterNoTable() throws IOException {
+    byte[] body = "{\"a\":{\"a\":1}}".getBytes(UTF_8);
+    try (JsonParser parser = ClientJson.createFactory().createParser(body)) {
+      parser.nextToken();
+      String outerKey = parser.nextFieldName();
+      parser.nextToken();
+
+      assertThat(parser.nextFieldName()).isEqualTo("a").isNotSameAs(outerKey);
+    }
   }
 }

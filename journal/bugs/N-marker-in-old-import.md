@@ -1,0 +1,30 @@
+# `import` of 0.3.0 stores the start marker of a plain export
+
+## Found by
+
+The model that added [the marker](N-plain-export-truncation.md), reading the code of 0.3.0.
+
+## Symptom
+
+The first resource of a plain stream export of 0.4.0 gets seven bytes of leading white space if release 0.3.0 imports it. Its JSON value is unchanged.
+
+## Cause
+
+Release 0.3.0 stores each line byte for byte, and drops only a byte order mark, a final CR and blank lines.
+
+## Fix
+
+None. Import with 0.4.0, or export to a directory, with `--gzip` or with `--envelopes`, for an older release.
+
+## Test
+
+`StreamExportTest.firstLineOfPlainOutputIsExactlyItsRecord` is expected to fail.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+The three markers that 0.3.0 drops were ruled out on paper. Readers that parse each line as JSON, such as Python's `json.loads`, fail on a byte order mark or a blank line.
+A CR at the end of the first line makes an export that is cut after that line equal to a complete one, and any file with mixed line endings look truncated.
