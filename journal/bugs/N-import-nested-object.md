@@ -16,15 +16,17 @@ Such an input was read as NDJSON, and every line that was an object was stored.
 
 An input whose first value is valid and spans lines is a document. In NDJSON, a line after one that ends with
 `[`, `,` or `:` is rejected if it is indented, or if the next line does not start an object: a comma or bracket follows a nested value.
-Only an unindented resource that is itself truncated just after its nested object, with further records behind it, looks like a record after a truncated line.
+An unindented resource that is truncated just after its nested object looks like a record after a truncated line. So the line is also rejected if the bad lines
+before it have a key under which FHIR nests resources. Under any other key, an object with `resourceType` and `id` is not valid FHIR, and counts as a record.
 
 ## Test
 
-`ImportFormatsTest.indentedResourceBeforeASingleLineResourceIsStoredWhole`, `nestedObjectOfARejectedResourceIsNotStored` and `unindentedNestedObjectIsNotStored`.
+`ImportFormatsTest.indentedResourceBeforeASingleLineResourceIsStoredWhole`, `nestedObjectOfARejectedResourceIsNotStored`, `unindentedNestedObjectIsNotStored` and
+`nestedObjectThatEndsATruncatedResourceIsNotStored`.
 
 ## Cost
 
-A last record that follows such a truncated line is rejected too.
+A last record that follows such a truncated line is rejected too, and so is any record that follows one with such a key.
 
 ## Attempts that failed
 

@@ -15,16 +15,20 @@ The first process's requests stayed in its kernel's send queues, and were valid 
 ## Fix
 
 The bulk commands backdate `Vadelma-Start-Time`, so that a write expires when its client would give up on it. `BulkClient.close` waits
-until the writes without an answer have expired, and a resumed import waits for those of a killed run. Not covered: a killed run that has no checkpoint, or
-records of 2 MiB or more, if a request is also delayed until the rerun has written its id again. That run leaves nothing to tell the next one.
+until the writes without an answer have expired, and a resumed import waits for those of a killed run.
+
+A killed run without a checkpoint leaves nothing to tell the next one, which may run on another machine. Its delayed write harms a rerun only if a later,
+different line has the same id. So every import assumes that a run was killed at its own start, and `ReplacementDelay` holds such a line back until the earlier
+line's write has expired. A checkpoint does not pass a large record before then, because a resumed run waits only for small ones.
 
 ## Test
 
-`BulkCommandsTest.delayedStoreHasNoEffectAfterItsClientIsClosed`.
+`BulkCommandsTest.delayedStoreHasNoEffectAfterItsClientIsClosed`, `ReplacementDelayTest`.
 
 ## Cost
 
-Exit code 6 comes 27 s later, or up to 107 s with large records, and a resumed import starts 27 s later.
+Exit code 6 comes 27 s later, or up to 107 s with large records, and a resumed import starts 27 s later. An import with two different lines
+for one id takes at least 27 s, or up to 107 s if the first is large. So does one of over 1.5 million ids, whose hashes take up to 32 MiB.
 
 ## Attempts that failed
 

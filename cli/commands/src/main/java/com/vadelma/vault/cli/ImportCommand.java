@@ -76,6 +76,7 @@ final class ImportCommand implements Callable<Integer> {
               concurrency,
               System.err);
       importer.setResumeListener(client::awaitEarlierRun);
+      importer.setWriteLifetime(client::getWriteLifetime);
       importer.setBundleMode(bundleMode);
       importer.setIdPrefix(idPrefix);
       importer.setMaxMessageCount(maxMessageCount);

@@ -89,18 +89,22 @@ public final class BulkClient implements AutoCloseable {
 
   private <T> CompletableFuture<T> submitWrite(
       int bodyBytes, Function<VaultClient, CompletableFuture<T>> write) {
-    Duration lifetime = config.getWriteLifetime(bodyBytes);
+    Duration lifetime = getWriteLifetime(bodyBytes);
     return submitOperation(
         vault -> unresolvedWrites.trackWrite(lifetime, () -> write.apply(vault)));
   }
 
-  /** Waits until the writes of a killed run have expired, except those of 2 MiB or more. */
-  public void awaitEarlierRun() {
-    awaitExpiry(config.getWriteLifetime(0), "the previous run's unanswered writes");
+  /** Returns the time after an attempt from which no gateway applies its write. */
+  public Duration getWriteLifetime(int bodyBytes) {
+    return config.getWriteLifetime(bodyBytes).plus(CLOCK_TOLERANCE);
   }
 
-  private static void awaitExpiry(Duration lifetime, String description) {
-    Duration delay = lifetime.plus(CLOCK_TOLERANCE);
+  /** Waits until the writes of a killed run have expired, except those of 2 MiB or more. */
+  public void awaitEarlierRun() {
+    awaitExpiry(getWriteLifetime(0), "the previous run's unanswered writes");
+  }
+
+  private static void awaitExpiry(Duration delay, String description) {
     System.err.println(
         "waiting " + delay.toSeconds() + " s until " + description + " can no longer take effect");
     ThreadUtils.sleepQuietly(delay);

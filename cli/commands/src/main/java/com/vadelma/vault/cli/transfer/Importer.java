@@ -10,6 +10,7 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,7 @@ public final class Importer {
   private long existingCount;
   private BundleMode bundleMode = BundleMode.AUTO;
   private Runnable resumeListener = () -> {};
+  private ReplacementDelay replacementDelay;
   private @Nullable Path resumeFile;
   private ResumePosition position =
       new ResumePosition(ResumePosition.FORMAT_VERSION, List.of(), 0, 0, 0);
@@ -97,6 +100,12 @@ public final class Importer {
     this.messages = messages;
     progress = new Progress(messages, "imported");
     rejections = new ImportReport(messages, maxMessageCount);
+    replacementDelay = new ReplacementDelay(_ -> Duration.ZERO, messages);
+  }
+
+  /** Sets the time for which an unanswered write can take effect, by the bytes of its body. */
+  public void setWriteLifetime(IntFunction<Duration> lifetimeByBodyBytes) {
+    replacementDelay = new ReplacementDelay(lifetimeByBodyBytes, messages);
   }
 
   /** Sets the text that is prepended to every id. */
@@ -277,6 +286,7 @@ public final class Importer {
   }
 
   private CompletableFuture<?> sendRecord(RecordLine record) {
+    replacementDelay.awaitRecord(record);
     storePermits.acquireUninterruptibly();
     CompletableFuture<?> previous = latestStoreById.get(record.id());
     CompletableFuture<?> result =
@@ -361,7 +371,8 @@ public final class Importer {
   }
 
   private void savePosition() throws IOException {
-    if (resumeFile != null) {
+    // A resumed run waits only for small writes, and has to read a large record to wait for it.
+    if (resumeFile != null && !replacementDelay.hasUnexpiredLargeRecord()) {
       Json.writeFileDurably(resumeFile, position);
     }
   }

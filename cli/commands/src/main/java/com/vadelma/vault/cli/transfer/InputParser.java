@@ -1,11 +1,14 @@
 package com.vadelma.vault.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class InputParser {
   /** A document is held in memory, and its syntax is checked before any of it is stored. */
   private static final int MAX_DOCUMENT_BYTES = 512 << 20;
+
+  /** The keys under which FHIR nests one resource in another. */
+  private static final Pattern NESTING_KEY =
+      Pattern.compile("\"(contained|resource|outcome|issues)\"");
 
   /** Receives the results in input order. */
   interface Listener {
@@ -32,6 +39,9 @@ final class InputParser {
 
   /** Whether the last line of NDJSON ended where a nested value can follow. */
   private boolean isInsideValue;
+
+  /** Whether a line since the last valid one has a {@link #NESTING_KEY}. */
+  private boolean mayBeInsideContainer;
 
   /** A line after such a line. Only the next one shows whether it is a nested value. */
   private @Nullable JsonSlice heldLine;
@@ -166,9 +176,9 @@ final class InputParser {
   }
 
   /**
-   * Parses {@link #heldLine} as a record after a truncated line, unless it is indented or {@code
-   * nextLine} does not start another object. {@code nextLine} is null if it is absent or
-   * unreadable.
+   * Parses {@link #heldLine} as a record after a truncated line, unless it is indented, the
+   * truncated resource can contain others, or {@code nextLine} does not start another object.
+   * {@code nextLine} is null if it is absent or unreadable.
    */
   private void finishHeldLine(byte @Nullable [] nextLine) throws IOException {
     JsonSlice line = heldLine;
@@ -177,13 +187,13 @@ final class InputParser {
       return;
     }
     if (!Character.isWhitespace(line.bytes()[0])
+        && !mayBeInsideContainer
         && nextLine != null
         && InputLayout.startsWith(nextLine, '{')) {
       parseLine(line);
     } else {
-      listener.acceptRejection(
-          line.lineNumber(),
-          true,
+      rejectLine(
+          line,
           new BadLineException(
               "it may continue the previous line's JSON value; correct that line, and put each"
                   + " resource on one line"));
@@ -200,15 +210,22 @@ final class InputParser {
         if (expandsBundles
             && InputLayout.isObject(line.bytes())
             && expander.expandValue(line, true)) {
+          mayBeInsideContainer = false;
           return;
         }
         throw notRecord;
       }
+      mayBeInsideContainer = false;
       if (!expandsBundles || !record.hasBundleId() || !expander.expandValue(line, true)) {
         listener.acceptRecord(line.lineNumber(), true, record);
       }
     } catch (BadLineException e) {
-      listener.acceptRejection(line.lineNumber(), true, e);
+      rejectLine(line, e);
     }
+  }
+
+  private void rejectLine(JsonSlice line, BadLineException cause) throws IOException {
+    mayBeInsideContainer |= NESTING_KEY.matcher(new String(line.bytes(), ISO_8859_1)).find();
+    listener.acceptRejection(line.lineNumber(), true, cause);
   }
 }

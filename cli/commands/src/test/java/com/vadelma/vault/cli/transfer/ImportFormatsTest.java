@@ -213,6 +213,27 @@ class ImportFormatsTest {
     assertThat(importer.records).containsOnlyKeys("Patient/2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'resourceType':'Basic','id':'1','contained':[",
+        "{\n'contained':[\n{'resourceType':'Basic','id':'2'},",
+        "{'resourceType':'Bundle','type':'document','entry':[{'resource':"
+      })
+  void nestedObjectThatEndsATruncatedResourceIsNotStored(String prefix) throws IOException {
+    String text =
+        String.join(
+            "\n",
+            PATIENT.replace("1", "2"),
+            formatJson(prefix),
+            PATIENT,
+            PATIENT.replace("1", "3"));
+
+    assertThat(importText("a.ndjson", text)).isEqualTo(prefix.lines().count() + 1);
+
+    assertThat(importer.records).containsOnlyKeys("Patient/2", "Patient/3");
+  }
+
   @Test
   void checkpointIsRefusedIfAZipMemberChangesAndKeepsItsSizeAndTime() throws IOException {
     Path archive = directory.resolve("archive.zip");
