@@ -14,7 +14,7 @@ While host names did not resolve, a healthy leader was deposed and none was elec
 
 ## Fix
 
-A failed lookup does not count as a stopped peer. Nodes set the JDK's `networkaddress.cache.stale.ttl`, so the last address of a name stays in use for 7 days while its lookups fail. A node whose own host name does not resolve exits with 75.
+A failed lookup does not count as a stopped peer. Nodes set the JDK's `networkaddress.cache.stale.ttl`, so the last address of a name stays in use for 7 days while its lookups fail. A node whose own host name does not resolve, or whose address is not assigned to the machine, exits with 75.
 
 ## Test
 
@@ -22,7 +22,7 @@ A failed lookup does not count as a stopped peer. Nodes set the JDK's `networkad
 
 ## Cost
 
-A node with a misspelt host name is restarted every 2 s. An address that resolves but is not assigned to the machine still gives 2.
+A node with a misspelt host name or address is restarted every 2 s.
 
 ## Attempts that failed
 

@@ -27,7 +27,9 @@ public final class NodeExit {
    */
   private static final int KEY_UNWRAP_FAILURE = 75;
 
-  /** systemd restarts the node after this code too, since DNS can come back by itself. */
+  /**
+   * systemd restarts the node after this code too, since DNS or an address can come back by itself.
+   */
   private static final int NAME_LOOKUP_FAILURE = 75;
 
   private NodeExit() {}
@@ -47,7 +49,7 @@ public final class NodeExit {
     return switch (failure) {
       case null -> INTERNAL_ERROR;
       case KeyUnwrapException _ -> KEY_UNWRAP_FAILURE;
-      case UnknownHostException _ -> NAME_LOOKUP_FAILURE;
+      case UnknownHostException _, UnassignedAddressException _ -> NAME_LOOKUP_FAILURE;
       case ConfigException _ -> CONFIGURATION_MISTAKE;
       case SocketException _ -> INTERNAL_ERROR;
       case LostFileException _ -> LOST_FILE;

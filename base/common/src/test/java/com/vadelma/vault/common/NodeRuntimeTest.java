@@ -2,8 +2,8 @@ package com.vadelma.vault.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -40,10 +40,26 @@ class NodeRuntimeTest {
     public static void main(String[] arguments) {
       try {
         NodeRuntime.prepareProcess("absent." + HOST);
-      } catch (UnknownHostException e) {
+      } catch (IOException e) {
         NodeExit.exitAfterFailedStart(e);
       }
     }
+  }
+
+  /** 192.0.2.77 is reserved for documentation. The process only binds it. */
+  static final class UnassignedAddressMain {
+    public static void main(String[] arguments) {
+      try {
+        NodeRuntime.prepareProcess("192.0.2.77");
+      } catch (IOException e) {
+        NodeExit.exitAfterFailedStart(e);
+      }
+    }
+  }
+
+  @Test
+  void unassignedListenAddressGivesAnExitCodeThatSystemdRestarts() throws Exception {
+    assertThat(runProcess(UnassignedAddressMain.class)).isEqualTo(75);
   }
 
   @Test
