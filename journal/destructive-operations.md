@@ -25,7 +25,7 @@ Models compiled these tables by reading the code while they fixed those bugs.
 
 | Place | Proof |
 | --- | --- |
-| OrphanCollector.deleteConfirmedReleases | barrier passed; extent absent from the directory and below the next number; the tail is complete after the confirmed backup position and has no AdvanceExtent of it |
+| OrphanCollector.deleteConfirmedReleases | barrier passed; extent absent from the directory and below the next number; the tail is complete after the confirmed, and so proven, backup position and has no AdvanceExtent of it |
 | OrphanCollector.deleteSlice | barrier and awaitProvenBackup; released, or moved with all copies listed and no repair running |
 | ExtentDeleter | release applied (fenced, unreferenced), backed up and proven |
 | BatchProbe, WriteMonitor | only the node's write-probe extent, which holds random bytes |

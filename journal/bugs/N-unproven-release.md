@@ -16,16 +16,17 @@ Only deletes of records waited for the proof of their batch.
 
 `ExtentDeleter`, `OrphanCollector` and every step of a split wait for `awaitProvenBackup`.
 
-A node that is low on space still deletes extents whose release is only confirmed, because the proof may need that space.
+A node that is low on space cannot wait for a new batch, which may need that space, and deletes the extents whose release is confirmed. So a leader
+proposes `ConfirmBackup` only for a proven position. A confirmation of release 0.3.0 is not proven, but that release had already deleted those extents.
 
 ## Test
 
-`BackupEvidenceTest.extentIsDeletedOnlyAfterItsReleaseIsProven` and `ResultHandoverTest.childIsActivatedOnlyAfterTheFreezeIsProven`.
+`BackupEvidenceTest.extentIsDeletedOnlyAfterItsReleaseIsProven`, `nodeThatIsLowOnSpaceKeepsAnExtentWhoseReleaseIsUnproven` and `ResultHandoverTest.childIsActivatedOnlyAfterTheFreezeIsProven`.
 
 ## Cost
 
-Each of those waits takes one more period of 50 ms, also during a cutover. Not measured.
+Each of those waits takes one more period of 50 ms, also during a cutover. A confirmation comes one or two periods later. Not measured.
 
 ## Attempts that failed
 
-None.
+With the later confirmation alone, an idle shard proved its full backup by a marker, which stayed until the next one. An empty log entry now causes a batch.

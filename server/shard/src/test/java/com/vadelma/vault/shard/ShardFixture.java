@@ -94,6 +94,8 @@ public final class ShardFixture implements Scheduler {
   public Predicate<BackupName> isWriteDropped = _ -> false;
   public BiPredicate<StorageMember, Request.Put> isReplyDropped = (_, _) -> false;
 
+  public boolean isSpaceLow;
+
   /** The provider at which every put times out, or -1. */
   public int hangingProvider = -1;
 
@@ -303,7 +305,7 @@ public final class ShardFixture implements Scheduler {
     if (stoppedNodes.contains(node)) {
       return new Response.Unreachable("stopped");
     }
-    var state = new Response.NodeState(1, false);
+    var state = new Response.NodeState(1, isSpaceLow);
     Map<Label, Map<Label, byte[]>> extents = disks.get(node);
     return switch (request) {
       case Request.Put put ->

@@ -43,7 +43,7 @@ final class BackupEvidence {
     return markedPosition;
   }
 
-  /** Runs {@code action} once {@code position} is proven. Positions must not decrease. */
+  /** Runs {@code action} once {@code position} is proven and earlier waiters have run. */
   void awaitProof(long position, Runnable action) {
     waiters.add(new Waiter(position, action));
     recordProof(provenPosition);

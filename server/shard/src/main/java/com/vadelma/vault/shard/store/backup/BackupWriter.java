@@ -437,9 +437,19 @@ public final class BackupWriter implements DirectoryBackup {
           liveExtents.stream()
               .mapToInt(extent -> extent.keyGeneration)
               .reduce(inheritedGeneration, Math::min);
-      proposer.enqueueCommand(new Command.ConfirmBackup(durablePosition, keyGeneration));
+      confirmDurablePosition(keyGeneration, () -> {});
     }
     advanceRecoverablePosition(position);
+  }
+
+  /**
+   * Proposes the confirmation once the position is proven, because any later leader may delete the
+   * extents whose release is confirmed.
+   */
+  private void confirmDurablePosition(int keyGeneration, Runnable onApplied) {
+    var confirmation = new Command.ConfirmBackup(durablePosition, keyGeneration);
+    evidence.awaitProof(
+        durablePosition, () -> proposer.enqueueCommand(confirmation, _ -> onApplied.run()));
   }
 
   private void advanceRecoverablePosition(long position) {
@@ -503,9 +513,9 @@ public final class BackupWriter implements DirectoryBackup {
           confirmationNanos = now;
           advanceDurablePosition(extent.name.position());
           // Causes a log batch now, because garbage is deleted only once a segment follows.
-          proposer.enqueueCommand(
-              new Command.ConfirmBackup(durablePosition, extent.keyGeneration),
-              _ -> awaitBackup(() -> {}));
+          // It also proves the full backup, which then needs no marker.
+          context.barrier.addMaintenanceWaiter(() -> awaitBackup(() -> {}));
+          confirmDurablePosition(extent.keyGeneration, () -> awaitBackup(() -> {}));
         });
   }
 

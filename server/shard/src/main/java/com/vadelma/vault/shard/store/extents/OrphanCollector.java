@@ -62,8 +62,9 @@ public final class OrphanCollector {
   }
 
   /**
-   * Deletes the orphans whose release is already backed up. The next backup batch may need their
-   * space, because a restarted node counts deleted extents as live until they are deleted again.
+   * Deletes the orphans whose release is confirmed, and so proven. The next backup batch may need
+   * their space, because a restarted node counts deleted extents as live until they are deleted
+   * again.
    */
   private void deleteConfirmedReleases(StorageNode node, List<ItemId> extents) {
     lowSpaceNodesBeingCollected.remove(node);

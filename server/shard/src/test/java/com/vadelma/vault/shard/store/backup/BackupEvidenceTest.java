@@ -48,6 +48,34 @@ class BackupEvidenceTest {
     assertThat(numbersByLabel.values()).isNotEmpty().noneMatch(this::hasExtent);
   }
 
+  /** One batch with the release becomes durable, and then the backup stops before its proof. */
+  @Test
+  void nodeThatIsLowOnSpaceKeepsAnExtentWhoseReleaseIsUnproven() throws Exception {
+    Extent extent = shard.replica.getDirectory().getPages().findDataExtentFrom(0);
+    Label label = new ShardKeys(0, () -> shard.keyring).computeExtentLabel(3, extent);
+    shard.keyring = shard.keyring.addGeneration(shard.random);
+    shard.runUntil(() -> !hasExtent(extent.getNumber()));
+    shard.isWriteDropped = _ -> true;
+    shard.runFor(Duration.ofSeconds(1));
+    int writeCount = shard.logWriteNanos.size();
+    shard.isWriteDropped = name -> name.kind() != BackupName.Kind.SEGMENT;
+    shard.runUntil(() -> shard.logWriteNanos.size() > writeCount);
+    shard.runFor(Duration.ofMillis(5));
+    shard.isWriteDropped = _ -> true;
+
+    shard.isSpaceLow = true;
+    shard.runFor(Duration.ofSeconds(5));
+
+    shard.removeLastBackupBatch();
+    RestoredShard restored = shard.restoreShard();
+    assertThat(restored.damage()).isEmpty();
+    shard.startReplica(restored.checkpoint());
+    assertThat(hasExtent(extent.getNumber())).isTrue();
+    assertThat(shard.disks.get(shard.members.getLast()).containsKey(label))
+        .as("the node holds an extent of the restored directory")
+        .isTrue();
+  }
+
   private boolean hasExtent(long number) {
     return shard.replica.getDirectory().getPages().findExtent(number) != null;
   }
