@@ -108,14 +108,31 @@ public sealed interface Request {
    * @param sources the other nodes that hold the extent
    * @param dataPieceCount selects the {@link ShareCode}
    * @param row the row of that code in which the node stores the shares
+   * @param requiresAgreement whether the node skips each share that no further source confirms, and
+   *     still answers {@link Response.Done}. Releases before 0.4.0 cannot decode true.
    */
-  record Repair(long owner, Label extent, List<Source> sources, int dataPieceCount, int row)
+  record Repair(
+      long owner,
+      Label extent,
+      List<Source> sources,
+      int dataPieceCount,
+      int row,
+      boolean requiresAgreement)
       implements Request {
     /** The reason of the rejection if some shares were skipped because a source is forged. */
     public static final String SOURCES_DISAGREE = "the sources disagree on the contents of a share";
 
+    /** The reason of the rejection if a batch was skipped because its sources lack a piece. */
+    public static final String PIECES_MISSING =
+        "the sources that answered hold too few pieces of a batch";
+
     public Repair {
       ShardSettings.checkDataPieces(dataPieceCount);
+    }
+
+    /** Creates a repair that every release can decode. */
+    public Repair(long owner, Label extent, List<Source> sources, int dataPieceCount, int row) {
+      this(owner, extent, sources, dataPieceCount, row, false);
     }
 
     /** Creates the repair of whole copies. */

@@ -25,6 +25,7 @@ import java.util.List;
  * 8 RepairStripes: owner (8) | extent (16) | column (1) | list of [column (1) | peer]
  *                  | list of batches
  * 9 ListErasureTokens: empty
+ * 10 Repair that requires agreement: as 7
  * peer:          name | host | port (2)
  * batch:         width (1) | list of share labels (16) | list of parity labels (16)
  *                | length (4) | digest
@@ -40,6 +41,7 @@ public final class RequestCodec {
   private static final int REPAIR = 7;
   private static final int REPAIR_STRIPES = 8;
   private static final int LIST_ERASURE_TOKENS = 9;
+  private static final int REPAIR_WITH_AGREEMENT = 10;
 
   private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 36;
   private static final int MIN_SOURCE_BYTES = 4;
@@ -88,7 +90,8 @@ public final class RequestCodec {
       case Request.ListExtents list -> frame.writeByte(LIST_EXTENTS).writeLong(list.owner());
       case Request.ListLabels list -> writeLabel(frame.writeByte(LIST_LABELS), list.extent());
       case Request.Repair repair -> {
-        writeLabel(frame.writeByte(REPAIR).writeLong(repair.owner()), repair.extent());
+        frame.writeByte(repair.requiresAgreement() ? REPAIR_WITH_AGREEMENT : REPAIR);
+        writeLabel(frame.writeLong(repair.owner()), repair.extent());
         WireFormat.writeList(frame, repair.sources(), RequestCodec::writeSource);
         frame.writeByte(repair.dataPieceCount()).writeByte(repair.row());
       }
@@ -115,7 +118,7 @@ public final class RequestCodec {
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
           case LIST_LABELS -> new Request.ListLabels(readLabel(frame));
           case LIST_ERASURE_TOKENS -> new Request.ListErasureTokens();
-          case REPAIR -> readRepair(frame);
+          case REPAIR, REPAIR_WITH_AGREEMENT -> readRepair(frame, type == REPAIR_WITH_AGREEMENT);
           case REPAIR_STRIPES -> readRepairStripes(frame);
           default -> throw new CorruptedFrameException("unknown request type " + type);
         };
@@ -152,14 +155,15 @@ public final class RequestCodec {
     return values[ordinal];
   }
 
-  private static Request.Repair readRepair(ByteBuf frame) {
+  private static Request.Repair readRepair(ByteBuf frame, boolean requiresAgreement) {
     try {
       return new Request.Repair(
           frame.readLong(),
           readLabel(frame),
           readSources(frame),
           frame.readUnsignedByte(),
-          frame.readUnsignedByte());
+          frame.readUnsignedByte(),
+          requiresAgreement);
     } catch (IllegalArgumentException e) {
       throw new CorruptedFrameException(e);
     }

@@ -191,6 +191,7 @@ class CodecTest {
         Map.entry(new Request.Delete(labels), new Response.Rejected(STATE, "full")),
         Map.entry(new Request.ListExtents(owner), new Response.Extents(STATE, List.of(summary))),
         Map.entry(new Request.ListLabels(extent), new Response.Labels(STATE, labels)),
+        Map.entry(new Request.Repair(owner, extent, List.of(source, source), 1, 0, true), done),
         Map.entry(new Request.Repair(owner, extent, List.of(source, source), 4, 255), done));
   }
 

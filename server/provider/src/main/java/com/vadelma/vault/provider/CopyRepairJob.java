@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node cannot authenticate a share. So it asks one source more than it needs, where one
  * exists, for a {@link PieceDigest}, and skips a share on which they disagree. A source that does
- * not deliver a share is not asked for it again, and the remaining sources take over.
+ * not deliver a share is not asked for it again, and the remaining sources take over. If the
+ * request requires agreement, it also skips a share for which no such further source is left.
  */
 final class CopyRepairJob extends RepairJob {
   private final Request.Repair request;
   private final ShareCode code;
   private final int dataPieceCount;
+  private final int minSourceCount;
   private final Deque<Request.Source> unlistedSources;
 
   /** For each label that was missing, the sources that listed it. */
@@ -52,6 +54,7 @@ final class CopyRepairJob extends RepairJob {
     super(environment, catalog, log, request.extent(), onFinished);
     this.request = request;
     dataPieceCount = request.dataPieceCount();
+    minSourceCount = dataPieceCount + (request.requiresAgreement() ? 1 : 0);
     code = ShareCode.of(dataPieceCount);
     unlistedSources = new ArrayDeque<>(request.sources());
   }
@@ -64,7 +67,7 @@ final class CopyRepairJob extends RepairJob {
   private void listNextSource() {
     Request.Source source = unlistedSources.poll();
     if (source == null || failure != null) {
-      sourcesByLabel.values().removeIf(sources -> sources.size() < dataPieceCount);
+      sourcesByLabel.values().removeIf(sources -> sources.size() < minSourceCount);
       sourcesByLabel.forEach(this::enqueueLabel);
       copyNextBatch();
       return;
@@ -91,7 +94,7 @@ final class CopyRepairJob extends RepairJob {
   }
 
   private void enqueueLabel(Label label, List<Request.Source> sources) {
-    if (sources.size() >= dataPieceCount) {
+    if (sources.size() >= minSourceCount) {
       pendingLabels.computeIfAbsent(sources, _ -> new ArrayDeque<>()).add(label);
     }
   }
@@ -111,7 +114,7 @@ final class CopyRepairJob extends RepairJob {
     }
     List<Request.Source> sources =
         pending.getKey().stream().filter(source -> !failedSources.contains(source)).toList();
-    if (sources.size() < dataPieceCount) {
+    if (sources.size() < minSourceCount) {
       environment.writer().execute(this::copyNextBatch);
     } else {
       new Batch(labels, sources).sendGets();
@@ -123,7 +126,9 @@ final class CopyRepairJob extends RepairJob {
       failure = Request.Repair.SOURCES_DISAGREE;
     } else if (failure == null && listedSourceCount < dataPieceCount) {
       failure = listedSourceCount + " sources answered; repair needs " + dataPieceCount;
-    } else if (failure == null && sourcesByLabel.keySet().stream().anyMatch(this::isMissing)) {
+    } else if (failure == null
+        && !request.requiresAgreement()
+        && sourcesByLabel.keySet().stream().anyMatch(this::isMissing)) {
       failure = "a source did not deliver a share that it listed";
     }
     reportResult();

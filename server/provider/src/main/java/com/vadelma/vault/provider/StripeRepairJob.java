@@ -127,8 +127,7 @@ final class StripeRepairJob extends RepairJob {
       if (isStripeLost || decoder.hasFoundForgery()) {
         batchFailure = Request.Repair.SOURCES_DISAGREE;
       } else if (batchFailure == null) {
-        batchFailure =
-            "the " + answeredSourceCount + " sources that answered hold too few pieces of a batch";
+        batchFailure = Request.Repair.PIECES_MISSING;
       }
       environment.writer().execute(StripeRepairJob.this::repairNextBatch);
     }

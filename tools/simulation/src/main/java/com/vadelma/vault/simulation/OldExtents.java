@@ -10,6 +10,7 @@ import com.vadelma.vault.directory.LogEntryCodec;
 import com.vadelma.vault.directory.PageTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Makes a leader write extents of release 0.1.0. It seals each extent in the format that the
@@ -20,6 +21,18 @@ final class OldExtents {
 
   /** Returns the log entry with each new data extent in the first format, as three copies. */
   static byte[] rewriteLogEntry(byte[] bytes) {
+    return rewriteCommands(bytes, OldExtents::rewriteCommand);
+  }
+
+  /** Returns the log entry without the digests of whole copies, as release 0.3.0 wrote it. */
+  static byte[] removeCopyDigests(byte[] bytes) {
+    // The leader expects one result for each command, and AbortStore(0) changes nothing.
+    return rewriteCommands(
+        bytes,
+        command -> command instanceof Command.AddCopyDigest ? new Command.AbortStore(0) : command);
+  }
+
+  private static byte[] rewriteCommands(byte[] bytes, UnaryOperator<Command> rewriter) {
     LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
     return LogEntryCodec.encodeLogEntry(
         new LogEntry(
@@ -27,7 +40,7 @@ final class OldExtents {
             logEntry.epoch(),
             logEntry.sequence(),
             logEntry.elapsedMillis(),
-            logEntry.commands().stream().map(OldExtents::rewriteCommand).toList()));
+            logEntry.commands().stream().map(rewriter).toList()));
   }
 
   private static Command rewriteCommand(Command command) {

@@ -37,6 +37,7 @@ final class SimulatedRaftLog {
   private @Nullable StoredCheckpoint latestCheckpoint;
   private @Nullable StoredCheckpoint initialCheckpoint;
   private boolean opensOldExtents;
+  private boolean omitsCopyDigests;
   private double proposalFailureProbability;
 
   private record Proposal(long term, byte[] bytes, Member proposer, long proposedEventNumber) {}
@@ -63,6 +64,11 @@ final class SimulatedRaftLog {
   /** See {@link OldExtents}. */
   void setOpensOldExtents(boolean enabled) {
     opensOldExtents = enabled;
+  }
+
+  /** See {@link OldExtents#removeCopyDigests}. */
+  void setOmitsCopyDigests(boolean enabled) {
+    omitsCopyDigests = enabled;
   }
 
   /** Joins a gateway's new process, in place of its previous one if {@code name} is known. */
@@ -190,6 +196,7 @@ final class SimulatedRaftLog {
       }
       if (proposalTerm == term && !(fails && random.nextBoolean())) {
         byte[] bytes = opensOldExtents ? OldExtents.rewriteLogEntry(logEntry) : logEntry;
+        bytes = omitsCopyDigests ? OldExtents.removeCopyDigests(bytes) : bytes;
         logEntries.add(new Proposal(term, bytes, this, events.getEventNumber()));
         int count = logEntries.size();
         events.schedule(2 * network.drawLatency(), () -> commitLogEntries(proposalTerm, count));

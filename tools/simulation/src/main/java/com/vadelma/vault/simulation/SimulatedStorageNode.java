@@ -49,6 +49,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   private long putBytes;
   private boolean forgesShares;
   private boolean forgesToPeers;
+  private @Nullable Label withheldLabel;
   private @Nullable ReplyForger replyForger;
 
   /**
@@ -230,6 +231,11 @@ final class SimulatedStorageNode implements SimulatedNode {
     forgesToPeers = true;
   }
 
+  /** Makes the node answer every get of {@code label} as if it had lost that share. */
+  void withholdShare(Label label) {
+    withheldLabel = label;
+  }
+
   /** Makes the node falsify its replies to gateways; an empty set ends that. */
   void setLies(Set<ReplyForger.Lie> lies) {
     replyForger = lies.isEmpty() ? null : new ReplyForger(cluster, member.provider(), lies);
@@ -242,12 +248,16 @@ final class SimulatedStorageNode implements SimulatedNode {
         : response;
   }
 
-  /** Bypasses {@link #setReadFailure}, which changes no stored byte. */
   boolean holdsShare(Label label) {
+    return findShare(label) != null;
+  }
+
+  /** Bypasses {@link #setReadFailure}, which changes no stored byte. */
+  byte @Nullable [] findShare(Label label) {
     disk.setReadFailure(false);
     Response.Reply reply = getImmediateReply(new Request.Get(List.of(label)));
     disk.setReadFailure(failsReads);
-    return reply instanceof Response.Shares shares && shares.shares().getFirst() != null;
+    return reply instanceof Response.Shares shares ? shares.shares().getFirst() : null;
   }
 
   boolean isLowOnSpace() {
@@ -284,8 +294,19 @@ final class SimulatedStorageNode implements SimulatedNode {
                       && reply instanceof Response.Shares shares) {
                     shares.shares().stream().filter(Objects::nonNull).forEach(this::alterShare);
                   }
-                  callback.accept(reply);
+                  callback.accept(removeWithheldShare(request, reply));
                 }));
+  }
+
+  private Response.Reply removeWithheldShare(Request request, Response.Reply reply) {
+    if (withheldLabel == null
+        || !(request instanceof Request.Get get && reply instanceof Response.Shares found)
+        || !get.labels().contains(withheldLabel)) {
+      return reply;
+    }
+    var shares = new ArrayList<byte @Nullable []>(found.shares());
+    shares.set(get.labels().indexOf(withheldLabel), null);
+    return new Response.Shares(found.state(), shares);
   }
 
   private void alterShare(byte[] share) {

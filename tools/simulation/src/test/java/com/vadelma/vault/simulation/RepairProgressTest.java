@@ -81,7 +81,7 @@ class RepairProgressTest {
                 switch (response) {
                   case Response.Extents listing when entry.node().id() == 1 ->
                       new Response.Extents(listing.state(), List.of());
-                  case Response.Done done when entry.request() instanceof Request.RepairStripes ->
+                  case Response.Done done when isRepair(entry) ->
                       new Response.Rejected(done.state(), "failure");
                   default -> response;
                 });
@@ -90,11 +90,13 @@ class RepairProgressTest {
 
     shard.runForSeconds(70);
 
-    assertThat(
-            recorder.entries.stream()
-                .filter(entry -> entry.request() instanceof Request.RepairStripes)
-                .count())
+    assertThat(recorder.entries.stream().filter(RepairProgressTest::isRepair).count())
         .isBetween(1L, 2L * shard.listExtents().size());
+  }
+
+  private static boolean isRepair(RequestRecorder.Entry entry) {
+    return entry.request() instanceof Request.Repair
+        || entry.request() instanceof Request.RepairStripes;
   }
 
   @Test

@@ -42,8 +42,8 @@ import java.util.stream.Stream;
  * recopy or shares its machine with another of the extent is replaced by a spare from {@link
  * ReplicaSet}, which receives its copy before the directory names it. The sweep rewrites what no
  * node can repair: an extent that lacks a spare to drain or spread to, one with too few nodes, one
- * that has lost shares, and one whose sources disagree, since only a gateway can tell which is
- * authentic.
+ * that has lost shares, and one whose sources disagree or whose only source no digest checks, since
+ * only a gateway can tell what is authentic.
  */
 public final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -279,11 +279,12 @@ public final class Repairer {
     List<StorageNode> peers = listPeers(layout, task.target());
     // Spreads the load, because normally only the first sources send pieces.
     Collections.shuffle(peers, context.random);
+    Request request = createRequest(task, layout, peers, labels);
     nodes.sendRequest(
         task.target(),
-        createRequest(task, layout, peers, labels),
+        request,
         REPAIR_TIMEOUT_NANOS,
-        response -> handleResponse(task, labels.copyLabels(), response));
+        response -> handleResponse(task, request, labels.copyLabels(), response));
   }
 
   private Request createRequest(
@@ -298,7 +299,8 @@ public final class Repairer {
           extent,
           peers.stream().map(node -> Request.Source.of(node.getMember())).toList(),
           code.getDataPieceCount(),
-          code.getRepairRow(target.getId()));
+          code.getRepairRow(target.getId()),
+          target.canCheckCopyDigests());
     }
     // The target is the last source, for the rows of a batch in which two peers lack their pieces.
     List<Request.ColumnSource> sources =
@@ -323,21 +325,29 @@ public final class Repairer {
     return peers;
   }
 
-  private void handleResponse(Task task, List<Label> expectedLabels, Response response) {
+  private void handleResponse(
+      Task task, Request request, List<Label> expectedLabels, Response response) {
     if (response instanceof Response.Done) {
+      boolean maySkipShares =
+          request instanceof Request.Repair repair && repair.requiresAgreement();
       context.addCount(ShardMetrics.Counter.EXTENTS_REPAIRED, 1);
       checker.checkCopy(
           task.extent(),
           task.target(),
           expectedLabels,
           content -> completeTask(task, content),
-          () -> failTask(task, false));
+          () -> failTask(task, false, maySkipShares));
       return;
     }
-    failTask(
-        task,
-        response instanceof Response.Rejected rejected
-            && rejected.reason().equals(Request.Repair.SOURCES_DISAGREE));
+    String reason = response instanceof Response.Rejected rejected ? rejected.reason() : "";
+    if (reason.equals(Request.Repair.PIECES_MISSING)
+        && request instanceof Request.RepairStripes
+        && !task.part().getLayout().isStriped()) {
+      // A digest checks only a whole batch, so the batch's other shares need two sources instead.
+      sendRequest(task, new ExtentLabels(List.of(), expectedLabels));
+    } else {
+      failTask(task, reason.equals(Request.Repair.SOURCES_DISAGREE), false);
+    }
   }
 
   /** Records that the target holds {@code content}, which includes every committed share. */
@@ -371,13 +381,14 @@ public final class Repairer {
         });
   }
 
-  private void failTask(Task task, boolean hasFoundForgery) {
+  private void failTask(Task task, boolean hasFoundForgery, boolean hasSkippedShares) {
     ExtentPart part = task.part();
     int doublingCount =
         Math.clamp(++part.failedRepairCount - MAX_PROMPT_RETRIES, 0, MAX_RETRY_DELAY_DOUBLINGS);
     boolean lacksSources =
-        part.copies.stream().filter(copy -> !copy.isIncomplete).count()
-            < nodes.getRedundancy(part.getLayout()).width();
+        hasSkippedShares
+            || part.copies.stream().filter(copy -> !copy.isIncomplete).count()
+                < nodes.getRedundancy(part.getLayout()).width();
     Copy targetCopy = part.findCopy(task.target().getId());
     if (targetCopy != null
         && targetCopy.recopyFailingSinceNanos == null

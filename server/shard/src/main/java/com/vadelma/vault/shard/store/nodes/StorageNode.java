@@ -155,7 +155,10 @@ public final class StorageNode {
     return member.provider();
   }
 
-  /** Returns whether the node's release can repair whole copies against their digests. */
+  /**
+   * Returns whether the node's release can check whole copies against digests, or require
+   * agreement.
+   */
   public boolean canCheckCopyDigests() {
     return state == null || !Release.VERSIONS_BEFORE_0_4.contains(state.release());
   }
