@@ -67,7 +67,7 @@ final class AcceptorCatchUp implements AutoCloseable {
         if (!isEnough(quorum, reachableCount)) {
           Thread.sleep(POLL_INTERVAL);
         } else if (adoptStates(quorum)) {
-          documents.forEach(document -> document.startVoting(isOverridden));
+          documents.forEach(ReplicatedDocument::startVoting);
           completionListener.run();
           isDone = true;
           return;
@@ -86,6 +86,9 @@ final class AcceptorCatchUp implements AutoCloseable {
       try {
         if (!isEnough(quorum, document.adoptAcceptorStates(quorum))) {
           return false;
+        }
+        if (isOverridden) {
+          document.recordOverrideDurably();
         }
       } catch (IOException | RuntimeException e) {
         LOG.error("Cannot store the peers' votes on the {}: {}", document.getName(), e.toString());

@@ -117,9 +117,15 @@ public final class ClusterDocuments implements AutoCloseable {
     recoveredKeyMarker = new RecoveredKeyMarker(config);
     var keyringFormat =
         new KeyringFormat(config.keyringFile(), config.keyWrapping(), recoveredKeyMarker);
-    membership = new ReplicatedDocument<>(membershipFormat, handlers, this::getQuorum);
-    credentials = new ReplicatedDocument<>(credentialsFormat, handlers, this::getQuorum);
-    keyring = new ReplicatedDocument<>(keyringFormat, handlers, this::getQuorum);
+    membership =
+        new ReplicatedDocument<>(
+            membershipFormat, handlers, this::getCommittedMembership, this::getQuorum);
+    credentials =
+        new ReplicatedDocument<>(
+            credentialsFormat, handlers, this::getCommittedMembership, this::getQuorum);
+    keyring =
+        new ReplicatedDocument<>(
+            keyringFormat, handlers, this::getCommittedMembership, this::getQuorum);
     files.checkKeyring(keyring.get());
     keyring.addListener(recoveredKeyMarker::onKeyringChanged);
     var shardMapFormat =
@@ -131,10 +137,15 @@ public final class ClusterDocuments implements AutoCloseable {
             clusterId,
             ShardMapFile::read,
             (value, file) -> ShardMapFile.writeDurably(value, file, clusterId));
-    shardMap = new ReplicatedDocument<>(shardMapFormat, handlers, this::getQuorum);
+    shardMap =
+        new ReplicatedDocument<>(
+            shardMapFormat, handlers, this::getCommittedMembership, this::getQuorum);
     ReplicatedDocument<DatabaseIds> databases =
         new ReplicatedDocument<>(
-            ReplicatedDatabaseRegistry.openFormat(config), handlers, this::getQuorum);
+            ReplicatedDatabaseRegistry.openFormat(config),
+            handlers,
+            this::getCommittedMembership,
+            this::getQuorum);
     documents = List.of(membership, credentials, keyring, shardMap, databases);
     catchUp =
         createCatchUp(
@@ -288,6 +299,10 @@ public final class ClusterDocuments implements AutoCloseable {
    */
   public boolean isCurrent() {
     return catchUp.isDone() && pulls.isCurrent(System.nanoTime());
+  }
+
+  private Membership getCommittedMembership() {
+    return membership.get();
   }
 
   private GatewayQuorum getQuorum() {

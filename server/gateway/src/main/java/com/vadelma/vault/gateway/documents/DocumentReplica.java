@@ -4,12 +4,15 @@ import com.vadelma.vault.common.ChecksummedFiles;
 import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,25 +48,41 @@ final class DocumentReplica<T> {
    * @param committed null if the message has no room for it
    * @param committedVersion 0 from releases before 0.4.0
    * @param mayLackChanges false from releases before 0.4.0
+   * @param voterSet that of the acceptor's committed membership; null from releases before 0.4.0
    */
   record VoteMessage(
       long promisedBallot,
       @Nullable Proposal accepted,
       byte @Nullable [] committed,
       long committedVersion,
-      boolean mayLackChanges) {}
+      boolean mayLackChanges,
+      @Nullable VoterSet voterSet) {}
+
+  /** The voters of one version of the membership. */
+  record VoterSet(long membershipVersion, Set<String> names) {
+    static VoterSet fromMembership(Membership membership) {
+      return new VoterSet(membership.version(), Set.copyOf(membership.listVoterNames()));
+    }
+
+    boolean replacesVoters(VoterSet other) {
+      return membershipVersion > other.membershipVersion && !names.equals(other.names);
+    }
+  }
 
   private record AcceptorState(
-      int formatVersion, long promisedBallot, @Nullable Proposal accepted) {}
+      int formatVersion,
+      long promisedBallot,
+      @Nullable Proposal accepted,
+      boolean mayLackChanges) {}
 
   private final DocumentFormat<T> format;
   private final DocumentFile<T> file;
   private final Path stateFile;
+  private final Supplier<Membership> membership;
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
   private volatile T committed;
-  private AcceptorState state = new AcceptorState(FORMAT_VERSION, 0, null);
+  private AcceptorState state = new AcceptorState(FORMAT_VERSION, 0, null, false);
   private boolean isVoting;
-  private volatile boolean mayLackChanges;
   private boolean isDurable = true;
 
   /** Whether the state file holds an outdated value, which may include a retired key. */
@@ -71,7 +90,8 @@ final class DocumentReplica<T> {
 
   private volatile @Nullable String writeFailure;
 
-  DocumentReplica(DocumentFormat<T> format) throws IOException {
+  DocumentReplica(DocumentFormat<T> format, Supplier<Membership> membership) throws IOException {
+    this.membership = membership;
     this.format = format;
     file = new DocumentFile<>(format);
     committed = file.readValue();
@@ -237,9 +257,11 @@ final class DocumentReplica<T> {
     isVoting = true;
   }
 
-  /** Sets {@link Vote#mayLackChanges} in all later votes. */
-  void setMayLackChanges(boolean mayLackChanges) {
-    this.mayLackChanges = mayLackChanges;
+  /** Sets {@link Vote#mayLackChanges} in all later votes, also after a restart. */
+  synchronized void setMayLackChanges(boolean mayLackChanges) throws IOException {
+    if (mayLackChanges != state.mayLackChanges()) {
+      saveState(state.promisedBallot(), state.accepted(), mayLackChanges);
+    }
   }
 
   private static long getBallot(@Nullable Proposal proposal) {
@@ -264,17 +286,23 @@ final class DocumentReplica<T> {
         accepted,
         hasRoom ? encoded : null,
         format.getVersion(committed),
-        mayLackChanges);
+        state.mayLackChanges(),
+        VoterSet.fromMembership(membership.get()));
   }
 
   private void saveState(long promisedBallot, @Nullable Proposal accepted) throws IOException {
+    saveState(promisedBallot, accepted, state.mayLackChanges());
+  }
+
+  private void saveState(long promisedBallot, @Nullable Proposal accepted, boolean mayLackChanges)
+      throws IOException {
     // Replaces the value of an outdated proposal with the committed one, so that no retired key
     // stays on disk.
     Proposal kept =
         isOutdated(accepted)
             ? new Proposal(getBallot(accepted), format.encode(committed))
             : accepted;
-    var next = new AcceptorState(FORMAT_VERSION, promisedBallot, kept);
+    var next = new AcceptorState(FORMAT_VERSION, promisedBallot, kept, mayLackChanges);
     format.writeProtectedFileDurably(stateFile, Json.toBytes(next));
     state = next;
     isStateOutdated = false;

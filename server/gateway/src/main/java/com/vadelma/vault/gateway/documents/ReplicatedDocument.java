@@ -1,9 +1,11 @@
 package com.vadelma.vault.gateway.documents;
 
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Proposal;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Vote;
 import com.vadelma.vault.gateway.documents.DocumentReplica.VoteMessage;
+import com.vadelma.vault.gateway.documents.DocumentReplica.VoterSet;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.routing.CallHandlers;
@@ -59,11 +61,14 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   private final List<BiConsumer<T, T>> proposerListeners = new CopyOnWriteArrayList<>();
 
   ReplicatedDocument(
-      DocumentFormat<T> format, CallHandlers handlers, Supplier<GatewayQuorum> quorumSource)
+      DocumentFormat<T> format,
+      CallHandlers handlers,
+      Supplier<Membership> membership,
+      Supplier<GatewayQuorum> quorumSource)
       throws IOException {
     this.format = format;
     this.quorumSource = quorumSource;
-    replica = new DocumentReplica<>(format);
+    replica = new DocumentReplica<>(format, membership);
     promiseMethod = new PeerMethod<>(format.getName() + ".promise", Long.class, VoteMessage.class);
     acceptMethod =
         new PeerMethod<>(format.getName() + ".accept", Proposal.class, VoteMessage.class);
@@ -142,10 +147,10 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       if (quorum.isMajority(promises.size())) {
         return proposeChange(quorum, ballot, promises, change);
       }
-      if (!quorum.isMajority(votes.size())) {
+      if (!quorum.isMajority(votes.size()) && quorum.equals(quorumSource.get())) {
         break;
       }
-      highestBallot = votes.stream().mapToLong(Vote::promisedBallot).max().orElseThrow();
+      highestBallot = votes.stream().mapToLong(Vote::promisedBallot).max().orElse(ballot);
       Thread.sleep(ThreadLocalRandom.current().nextInt(attempt * BACKOFF_MILLIS));
     }
     throw new ProblemException(Problem.NO_QUORUM);
@@ -157,10 +162,15 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     return quorum.callAll(releaseMethod, true).size() == quorum.countVoters();
   }
 
-  /** Calls every gateway. One whose value conflicts with this gateway's counts as unreachable. */
+  /**
+   * Calls every gateway. One counts as unreachable if its value conflicts with this gateway's, or
+   * if it knows that the voters of {@code quorum} have changed: their majorities need not overlap.
+   */
   private <Q> List<Vote> collectVotes(
       GatewayQuorum quorum, PeerMethod<Q, VoteMessage> method, Q request) {
+    VoterSet voters = VoterSet.fromMembership(quorum.membership());
     return callAcceptors(quorum, method, request).stream()
+        .filter(message -> message.voterSet() == null || !message.voterSet().replacesVoters(voters))
         .flatMap(message -> Stream.ofNullable(replica.resolveVote(message)))
         .toList();
   }
@@ -269,11 +279,12 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     return votes.size();
   }
 
-  /** {@code isOverridden} is true if the catch-up may have heard from too few gateways. */
-  void startVoting(boolean isOverridden) {
-    if (isOverridden) {
-      replica.setMayLackChanges(true);
-    }
+  /** Records that the catch-up may have heard from too few gateways. */
+  void recordOverrideDurably() throws IOException {
+    replica.setMayLackChanges(true);
+  }
+
+  void startVoting() {
     replica.startVoting();
   }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.shard.api.SplitEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +61,7 @@ class DocumentReplicaTest {
   private static DocumentReplica<String> createReplica(Path file) throws IOException {
     return new DocumentReplica<>(
         new JsonFormat<>(
-            "test", String.class, String::length, file, "cluster", _ -> "", (_, _) -> {}));
+            "test", String.class, String::length, file, "cluster", _ -> "", (_, _) -> {}),
+        () -> new Membership(1, List.of(), List.of()));
   }
 }
