@@ -27,9 +27,12 @@ electing majority contains a member of Q. By induction over terms, a log whose l
    - With three replicas both others answer, so K does. If K is L, it had `e` before M did. If M is L, K had `e` before the commit, which preceded M's loss.
    - With five replicas three of the four others answer, so at least one other member of Q does. If `e` was committed before the loss, that member reports
      at least `e`.
-   - L may be silent and still be collecting acknowledgements. Let T be the highest term of M's first sufficient reports; a majority elected L, so its term is at most T.
-     While a possible leader is silent, M waits until a leader of T or later reports, whose log has every entry that L can still commit, or until each possible Q has a member
-     that reports a term above T. That member refuses L, and has reported what it took from L. After 3 s M reports T + 1, which members without a leader adopt.
+   - L may be silent and still be collecting acknowledgements. Let T be the highest term of M's first sufficient reports. A majority elected L, so its term is at most T,
+     unless a second loss hides some elections; T + G exceeds it even then, with G = 1,000,000. While a possible leader is silent, M waits for one of two proofs:
+     - A leader of T or later reports, and a majority runs in its term. Then no later leader exists, and its log has every entry that L can still commit.
+     - Each possible Q has a member that reports at least T + G. That member refuses L, and has reported what it took from L. After 3 s M reports T + G, which members without a leader adopt.
+
+     A member whose Ratis is closed adopts a term in memory, and stores it when it opens. If it restarts before that, it passes this step itself.
    - Reports include entries that are only in memory, because L may count M's acknowledgement before its own sync ends.
 3. **Lowering keeps it at least `e`.** M lowers its threshold only to the greatest last entry in a round of reports from all gateways, which must include all members of the newest
    configuration and both halves of a joint one. K is among them. Its report can precede its receipt of `e`, but then L still has `e` and reports it, unless
@@ -46,9 +49,8 @@ rounds their thresholds do not either, and they can elect its holder. Its first 
 
 ## Limits
 
-- With five replicas, a second loss outside Q can hide L's term from step 2, if it hits L's other voter.
 - With five replicas and two losses in Q, step 2 holds only if K answers, and has `e` by then.
 - A second reader, a model that wrote none of the code, confirmed the argument for three replicas. For five it found [two gaps](bugs/N-five-replica-votes.md), which steps 2 and 4 now cover.
 - If all of Q lose `e`, Raft may elect a leader without it. That leader compares its directory with the backup at the providers before it serves,
   and refuses with `recovery_required` if the backup is newer. The backup has every acknowledged delete, and all but the last second of stores.
-- A threshold is not lowered while any gateway is silent, even one without a replica of the shard, unless it is drained.
+- A threshold is not lowered while any gateway is silent, even one without a replica of the shard, unless it is drained; see [the bug](bugs/N-silent-gateway-keeps-threshold.md).

@@ -20,13 +20,18 @@ In a group of more than three, a candidate counts a vote only if the voter repea
 
 Twin: a leader that removes itself is in no reported configuration, so any silent gateway counts while the configuration may be uncommitted.
 
+Two later finds, both from reading:
+
+- Two disks that rolled back together could hide the leader's term from every report. The announced term now skips a million, and a reporting leader counts only with a majority in its term.
+- The first fix made a member wait for a peer with a full disk, which could not store the announced term. A closed member now adopts it in memory.
+
 ## Test
 
-`FiveReplicaTest`. Two of its tests fail without the fix; the third shows that four members still restart without the fifth.
+`FiveReplicaTest` and `TermFenceTest`. `fourMembersRestartTogetherWithoutTheFifth` and `leaderWithARunningMajorityExcludesTheSilentGateway` are controls; the others fail without their fix.
 
 ## Cost
 
-An election among more than three members takes one more round trip. A restart of all members takes 3 s longer while a gateway is silent.
+An election among more than three members takes one more round trip. A restart of all members takes 3 s longer while a gateway is silent, and raises the term by a million or more.
 
 ## Attempts that failed
 

@@ -1,5 +1,6 @@
 package com.vadelma.vault.consensus;
 
+import java.nio.file.Path;
 import java.util.Set;
 
 /** Owns the state machines of the groups that a {@code ConsensusServer} hosts. Thread-safe. */
@@ -37,6 +38,11 @@ public interface ReplicaHost {
 
   default WriteAccess getWriteAccess() {
     return WriteAccess.UNKNOWN;
+  }
+
+  /** Returns the bytes that this process can still write to the disk of {@code directory}. */
+  default long getUsableBytes(Path directory) {
+    return directory.toFile().getUsableSpace();
   }
 
   /** Sets the providers to which other gateways cannot write, so that this one probes them. */

@@ -16,8 +16,9 @@ public interface ReplicatedLog {
 
   /**
    * Returns the term in which this member opened its log, or the one before if it has since heard
-   * from the leader of that term. Entries up to that term may come from restored disks. A log that
-   * has no disks returns -1.
+   * from the leader of that term. If other members that form a majority may have opened theirs
+   * later, returns their term. Entries up to that term may come from restored disks, or precede
+   * entries that all holders have lost. A log that has no disks returns -1.
    */
   default long getStartTerm() {
     return -1;

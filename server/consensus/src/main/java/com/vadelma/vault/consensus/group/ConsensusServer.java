@@ -301,12 +301,14 @@ public final class ConsensusServer implements AutoCloseable {
     Set<Integer> warmShards = new HashSet<>();
     Map<Integer, MemberHealth> health = new HashMap<>();
     Map<Integer, List<String>> pendingMembers = new HashMap<>();
+    Map<Integer, Long> startTerms = new HashMap<>();
     unopenedGroups.forEach(shard -> states.put(shard, MemberState.UNKNOWN));
     groups.forEach(
         (shard, group) -> {
           // Reads the pending members first, so that a change that ends meanwhile is in the state.
           pendingMembers.put(shard, group.getPendingMembers());
           states.put(shard, group.getState());
+          startTerms.put(shard, group.getStartTerm());
           health.put(shard, group.getHealth());
           if (group.getWarmState().isWarm()) {
             warmShards.add(shard);
@@ -322,6 +324,10 @@ public final class ConsensusServer implements AutoCloseable {
         host.isWarmingUp(),
         host.getProviderRoundTripMillis(),
         new ServiceReport(
-            health, pendingMembers, host.getUnroutableGateways(), host.getWriteAccess()));
+            health,
+            pendingMembers,
+            startTerms,
+            host.getUnroutableGateways(),
+            host.getWriteAccess()));
   }
 }

@@ -59,6 +59,8 @@ final class GroupMember {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration REMOVAL_CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final long MIN_FREE_BYTES = 16L << 20;
+
   /** How long an override still waits for the peers that are reachable. */
   private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(3);
 
@@ -116,7 +118,7 @@ final class GroupMember {
     reviewer = new ThresholdReviewer(shard, threshold);
     driver = new StateMachineDriver(host.openReplica(shard), host::onFatalError);
     successors = new SuccessorSelector(shard, driver, network);
-    health = new HealthMonitor(config.gatewayName(), host);
+    health = new HealthMonitor(config.gatewayName(), host, this::hasFreeSpace);
     thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
   }
 
@@ -135,6 +137,12 @@ final class GroupMember {
   MemberState getState() {
     RatisMember current = member;
     return current == null ? waitingState : current.getState();
+  }
+
+  /** Returns {@link RatisMember#getOwnStartTerm}, or the greatest value while Ratis is closed. */
+  long getStartTerm() {
+    RatisMember current = member;
+    return current == null ? Long.MAX_VALUE : current.getOwnStartTerm();
   }
 
   MemberHealth getHealth() {
@@ -242,7 +250,7 @@ final class GroupMember {
         }
         Contents contents = storage.repairDurably(threshold);
         minimumTerm = Math.max(minimumTerm, contents.state().term());
-        waitingState = contents.state();
+        waitingState = contents.state().withTerm(minimumTerm);
         checkForLostEntries(contents.state().lastIndex());
         if (contents.checkpoint() != null) {
           driver.loadCheckpoint(storage.getCheckpointFile(), contents.checkpoint());
@@ -279,7 +287,7 @@ final class GroupMember {
       Map<String, MemberState> states = collectStates(reports);
       Set<String> awaited = new TreeSet<>(membership.listVoterNames());
       awaited.removeAll(states.keySet());
-      awaited.addAll(listPeersWithNewerMembership(reports, membership));
+      awaited.addAll(PeerReport.listPeersWithNewerMembership(reports, membership));
       boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
       if (seedReviewer.reviewStates(
           states, awaited.isEmpty() || (isOverdue && isOverrideRequested.get()))) {
@@ -309,14 +317,15 @@ final class GroupMember {
     long startNanos = System.nanoTime();
     var fence = new TermFence(config.gatewayName());
     while (shouldContinue()) {
+      announceTerm(TermFence.findAnnouncedTerm(shard, waitingState, monitor.getReports()));
       if (needsVoteThreshold) {
         needsVoteThreshold = !establishVoteThreshold(startNanos, fence);
-      } else if (storage.hasFreeSpace()) {
+      } else if (hasFreeSpace()) {
         return true;
       } else {
         setDiskFullDetail();
       }
-      Thread.sleep(needsVoteThreshold || !storage.hasFreeSpace() ? TICK_INTERVAL : Duration.ZERO);
+      Thread.sleep(needsVoteThreshold || !hasFreeSpace() ? TICK_INTERVAL : Duration.ZERO);
     }
     return false;
   }
@@ -332,7 +341,7 @@ final class GroupMember {
     // A gateway stops voting only when it could be removed, so it holds no needed entry.
     Set<String> gateways = Set.copyOf(membership.listVoterNames());
     Set<String> awaited = VoteThreshold.findAwaitedPeers(config.gatewayName(), states, gateways);
-    awaited.addAll(listPeersWithNewerMembership(reports, membership));
+    awaited.addAll(PeerReport.listPeersWithNewerMembership(reports, membership));
     MemberState newest = VoteThreshold.findNewestState(states);
     boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
     if (awaited.isEmpty()) {
@@ -368,38 +377,21 @@ final class GroupMember {
     return true;
   }
 
-  /** Reports {@code term} while Ratis is closed, so that the members without a leader adopt it. */
-  private void announceTerm(long term) throws IOException {
+  /**
+   * Reports {@code term} while Ratis is closed, so that the members without a leader adopt it. It
+   * is stored only when Ratis opens, so a full disk delays no peer.
+   */
+  private void announceTerm(long term) {
     if (term > waitingState.term()) {
       minimumTerm = Math.max(minimumTerm, term);
-      new TermFile(storage.getTermFile(), waitingState.term()).raiseDurably(minimumTerm);
       waitingState = waitingState.withTerm(minimumTerm);
     }
-  }
-
-  /** Returns the highest term of a waiting member, or 0 if {@code state} names a leader. */
-  private long findAnnouncedTerm(MemberState state, Map<String, PeerReport> reports) {
-    return reports.values().stream()
-        .map(report -> report.getState(shard))
-        .filter(peer -> state.leader() == null && peer.role() == Role.WAITING)
-        .mapToLong(MemberState::term)
-        .max()
-        .orElse(0);
-  }
-
-  /** Returns the peers whose membership may name further gateways to ask. */
-  private static List<String> listPeersWithNewerMembership(
-      Map<String, PeerReport> reports, Membership membership) {
-    return reports.entrySet().stream()
-        .filter(report -> report.getValue().membershipVersion() > membership.version())
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   private void reviewVoteThreshold() throws IOException {
     Membership membership = config.membership().get();
     Map<String, PeerReport> reports = monitor.getReportsSince(reviewer.getRoundStartNanos());
-    if (listPeersWithNewerMembership(reports, membership).isEmpty()) {
+    if (PeerReport.listPeersWithNewerMembership(reports, membership).isEmpty()) {
       reviewer.reviewStates(
           config.gatewayName(), collectStates(reports), membership.listVoterNames());
     }
@@ -441,7 +433,10 @@ final class GroupMember {
             transport,
             driver,
             checkpoint == null ? null : checkpoint.lastEntry(),
-            initialMembers);
+            initialMembers,
+            state ->
+                StartTerms.findMajorityTerm(
+                    shard, config.gatewayName(), state, monitor.getReports()));
     Optional<Header> download;
     try (running) {
       running.start();
@@ -496,7 +491,8 @@ final class GroupMember {
               .max()
               .orElse(0);
       Map<String, PeerReport> reports = monitor.getReports();
-      long requiredTerm = Math.max(followerTerm, findAnnouncedTerm(state, reports));
+      long requiredTerm =
+          Math.max(followerTerm, TermFence.findAnnouncedTerm(shard, state, reports));
       if (requiredTerm > minimumTerm) {
         minimumTerm = requiredTerm;
         break;
@@ -583,6 +579,10 @@ final class GroupMember {
       Thread.sleep(TICK_INTERVAL);
     }
     return false;
+  }
+
+  private boolean hasFreeSpace() {
+    return host.getUsableBytes(storage.root()) >= MIN_FREE_BYTES;
   }
 
   private void setDiskFullDetail() {

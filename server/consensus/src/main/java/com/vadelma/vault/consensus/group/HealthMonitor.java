@@ -5,6 +5,7 @@ import com.vadelma.vault.consensus.ratis.MemberState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides whether this member could serve its shard, in any role. It counts the 40 ms ticks of the
@@ -21,12 +22,14 @@ final class HealthMonitor {
 
   private final String self;
   private final ReplicaHost host;
+  private final BooleanSupplier hasFreeSpace;
   private volatile MemberHealth health = MemberHealth.HEALTHY;
   private String fault = "";
   private int faultTickCount;
   private int remainingRecoveryTicks;
 
-  HealthMonitor(String self, ReplicaHost host) {
+  HealthMonitor(String self, ReplicaHost host, BooleanSupplier hasFreeSpace) {
+    this.hasFreeSpace = hasFreeSpace;
     this.self = self;
     this.host = host;
   }
@@ -48,6 +51,9 @@ final class HealthMonitor {
   }
 
   private String describeFault(MemberState state, Map<String, PeerReport> reports) {
+    if (!hasFreeSpace.getAsBoolean()) {
+      return "its disk is full";
+    }
     if (!host.mayLead()) {
       return "its keyring, credentials or membership may be outdated";
     }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.consensus.group;
 
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.WriteAccess;
@@ -48,6 +49,13 @@ record PeerReport(
             || !service.pendingMembersByShard().getOrDefault(shard, List.of()).contains(name));
   }
 
+  /** Returns the greatest value if the term is unknown. */
+  long getStartTerm(int shard) {
+    return service == null
+        ? Long.MAX_VALUE
+        : service.startTermsByShard().getOrDefault(shard, Long.MAX_VALUE);
+  }
+
   boolean hasBetterWriteAccess(WriteAccess access) {
     return service != null && access.isWorseThan(service.writeAccess());
   }
@@ -62,5 +70,14 @@ record PeerReport(
 
   MemberState getState(int shard) {
     return groups.getOrDefault(shard, MemberState.EMPTY);
+  }
+
+  /** Returns the peers whose membership may name further gateways to ask. */
+  static List<String> listPeersWithNewerMembership(
+      Map<String, PeerReport> reports, Membership membership) {
+    return reports.entrySet().stream()
+        .filter(report -> report.getValue().membershipVersion() > membership.version())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

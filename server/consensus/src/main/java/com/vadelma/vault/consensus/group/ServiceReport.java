@@ -9,10 +9,12 @@ import java.util.Set;
  * The part of a {@link PeerReport} that releases before 0.4.0 lack.
  *
  * @param pendingMembersByShard the target of each change of members that the gateway runs as leader
+ * @param startTermsByShard see {@code GroupMember#getStartTerm}
  * @param unroutableGateways see {@code ReplicaHost#getUnroutableGateways}
  */
 record ServiceReport(
     Map<Integer, MemberHealth> healthByShard,
     Map<Integer, List<String>> pendingMembersByShard,
+    Map<Integer, Long> startTermsByShard,
     Set<String> unroutableGateways,
     WriteAccess writeAccess) {}

@@ -3,10 +3,10 @@ package com.vadelma.vault.consensus.group;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import com.vadelma.vault.consensus.ratis.VoteThreshold;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -14,9 +14,12 @@ import java.util.stream.Stream;
  * that the member has lost. journal/vote-threshold.md has the argument. Serves one start.
  */
 final class TermFence {
+  /** Exceeds the number of elections that only a silent gateway and lost disks can know of. */
+  private static final long HIDDEN_TERM_GAP = 1_000_000;
+
   private final String self;
 
-  /** The highest term of the first sufficient reports. No lost acknowledgement has a higher one. */
+  /** The highest term of the first sufficient reports. */
   private long fencedTerm = -1;
 
   TermFence(String self) {
@@ -25,7 +28,7 @@ final class TermFence {
 
   /** Returns the term in which a member refuses every leader that this fence is about. */
   long getRequiredTerm() {
-    return fencedTerm + 1;
+    return fencedTerm + HIDDEN_TERM_GAP;
   }
 
   /**
@@ -37,10 +40,8 @@ final class TermFence {
       fencedTerm = states.values().stream().mapToLong(MemberState::term).max().orElseThrow();
     }
     MemberState newest = VoteThreshold.findNewestState(states);
-    if (states.values().stream()
-            .anyMatch(state -> state.role() == Role.LEADER && state.term() >= fencedTerm)
-        || Stream.of(newest.members(), newest.oldMembers())
-            .allMatch(members -> isQuorumFenced(members, states))) {
+    if (isQuorumFenced(states, state -> state.term() >= getRequiredTerm())
+        || states.values().stream().anyMatch(state -> isCurrentLeader(state, states))) {
       return Set.of();
     }
     // A leader that removes itself is in no reported configuration until the change is committed.
@@ -52,16 +53,32 @@ final class TermFence {
     return silent;
   }
 
-  /** Returns whether each majority of {@code members} with this member has one in a later term. */
-  private boolean isQuorumFenced(List<String> members, Map<String, MemberState> states) {
-    return !members.contains(self)
-        || members.stream()
-                .filter(
-                    member ->
-                        member.equals(self)
-                            || states.getOrDefault(member, MemberState.UNKNOWN).term()
-                                <= fencedTerm)
-                .count()
-            <= members.size() / 2;
+  /** A deposed leader reports its role too, but has no majority that runs in its term. */
+  private boolean isCurrentLeader(MemberState leader, Map<String, MemberState> states) {
+    return leader.role() == Role.LEADER
+        && leader.term() >= fencedTerm
+        && isQuorumFenced(
+            states, state -> state.role() != Role.WAITING && state.term() == leader.term());
+  }
+
+  /** Returns whether each majority with this member has another that passes {@code isFenced}. */
+  private boolean isQuorumFenced(Map<String, MemberState> states, Predicate<MemberState> isFenced) {
+    MemberState newest = VoteThreshold.findNewestState(states);
+    Predicate<String> isUnfenced =
+        member ->
+            member.equals(self) || !isFenced.test(states.getOrDefault(member, MemberState.UNKNOWN));
+    return Stream.of(newest.members(), newest.oldMembers())
+        .filter(members -> members.contains(self))
+        .allMatch(members -> members.stream().filter(isUnfenced).count() <= members.size() / 2);
+  }
+
+  /** Returns the highest term of a waiting member, or 0 if {@code state} names a leader. */
+  static long findAnnouncedTerm(int shard, MemberState state, Map<String, PeerReport> reports) {
+    return reports.values().stream()
+        .map(report -> report.getState(shard))
+        .filter(peer -> state.leader() == null && peer.role() == Role.WAITING)
+        .mapToLong(MemberState::term)
+        .max()
+        .orElse(0);
   }
 }

@@ -42,7 +42,6 @@ public record GroupStorage(int shard, Path root) {
   private static final Pattern TERM_PATTERN = Pattern.compile("(?m)^term=(\\d{1,15})$");
   private static final Pattern CLOSED_SEGMENT_PATTERN = Pattern.compile("log_\\d+-(\\d+)");
   private static final String RETAINED_PREFIX = "erase-";
-  private static final long MIN_FREE_BYTES = 16L << 20;
 
   /**
    * The least entry of any log: the threshold of a member whose only data was a damaged checkpoint.
@@ -90,10 +89,6 @@ public record GroupStorage(int shard, Path root) {
 
   public Path getLogDirectory() {
     return getRatisDirectory().resolve(getGroupId().getUuid().toString()).resolve("current");
-  }
-
-  public boolean hasFreeSpace() {
-    return root.toFile().getUsableSpace() >= MIN_FREE_BYTES;
   }
 
   /** Returns whether a full disk or quota explains {@code failure}, and a retry is safe. */

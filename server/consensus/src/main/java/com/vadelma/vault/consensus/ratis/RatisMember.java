@@ -20,6 +20,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -67,6 +68,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
   private final RaftGroupId groupId;
   private final RatisTransport transport;
   private final StateMachineDriver driver;
+  private final ToLongFunction<MemberState> majorityStartTermSource;
   private final RatisStateMachine stateMachine;
   private final LogDirectorySync directorySync;
   private final RaftServer server;
@@ -100,8 +102,10 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
       RatisTransport transport,
       StateMachineDriver driver,
       @Nullable TermIndex checkpointEntry,
-      List<String> initialMembers)
+      List<String> initialMembers,
+      ToLongFunction<MemberState> majorityStartTermSource)
       throws IOException {
+    this.majorityStartTermSource = majorityStartTermSource;
     this.transport = transport;
     this.driver = driver;
     groupId = storage.getGroupId();
@@ -149,6 +153,11 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
 
   @Override
   public long getStartTerm() {
+    return Math.max(getOwnStartTerm(), majorityStartTermSource.applyAsLong(getState()));
+  }
+
+  /** Returns {@link #getStartTerm} without regard to the other members. */
+  public long getOwnStartTerm() {
     return hasHeardStartLeader ? startTerm - 1 : startTerm;
   }
 

@@ -77,6 +77,18 @@ class FaultyLeaderTest {
     waitUntil("g2 leads", () -> successor.isLeading(0));
   }
 
+  @Test
+  void followerWithAFullDiskIsNoTargetOfATransfer() throws Exception {
+    Node full = followers.getFirst();
+    full.isDiskFull = true;
+    waitUntil("g1 is faulty", () -> full.server.getGroup(0).getHealth() == MemberHealth.FAULTY);
+
+    preferred.mayLead = false;
+    waitUntilFollowerLeads();
+
+    assertThat(full.replicas.get(0).leadershipCount).hasValue(0);
+  }
+
   private void waitUntilFollowerLeads() throws Exception {
     waitUntil("g1 or g2 leads", () -> followers.stream().anyMatch(node -> node.isLeading(0)));
   }

@@ -72,6 +72,60 @@ class FiveReplicaTest {
   }
 
   @Test
+  void memberRestartsWithoutTheLeaderWhileAPeerHasAFullDisk() throws Exception {
+    nodes.forEach(Node::stop);
+    nodes.get(4).isDiskFull = true;
+
+    // g4 needs no new term, because it hears from all members.
+    cluster.startAll();
+    waitUntil("g4 waits for space", () -> nodes.get(4).getStatus().detail().contains("is full"));
+    cluster.appendValues(1);
+    waitUntil("g0 leads again", () -> nodes.get(0).isLeading(0));
+    nodes.get(1).stop();
+    nodes.get(0).stop();
+    nodes.get(1).start();
+
+    waitUntil("g1 runs", () -> nodes.get(1).getStatus().role() != Role.WAITING);
+    cluster.appendValues(1);
+  }
+
+  @Test
+  void membersRefuseASilentLeaderWhoseTermTwoRollbacksHide() throws Exception {
+    List<Node> rolledBack = nodes.subList(1, 3);
+    for (Node node : rolledBack) {
+      node.stop();
+      node.saveDisk();
+      node.start();
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+    nodes.subList(3, 5).forEach(Node::stop);
+    long knownTerm = getState(nodes.get(0)).term();
+    waitUntil(
+        "ten terms have passed",
+        () -> {
+          Node leader = cluster.findLeader(0);
+          if (leader != null) {
+            Node candidate = nodes.get(leader == nodes.get(0) ? 1 : 0);
+            candidate.server.getGroup(0).getRunningMember().replaceLeader(leader.name);
+          }
+          return getState(nodes.get(0)).term() >= knownTerm + 10;
+        });
+    rolledBack.forEach(Node::stop);
+    long hiddenTerm = getState(nodes.get(0)).term();
+    nodes.get(0).stop();
+    for (Node node : rolledBack) {
+      node.rollBackDisk();
+    }
+
+    for (Node node : nodes.subList(1, 5)) {
+      node.start();
+    }
+    assertThat(cluster.findLostValues()).isEmpty();
+
+    assertThat(cluster.getRunningNodes()).allMatch(node -> getState(node).term() > hiddenTerm);
+  }
+
+  @Test
   void voteOfAMemberThatStopsBeforeAMajorityKnowsTheTermIsNotCounted() throws Exception {
     Node candidate = nodes.get(1);
     Node stoppedVoter = nodes.get(2);

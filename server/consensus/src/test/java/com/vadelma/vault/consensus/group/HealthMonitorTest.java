@@ -21,7 +21,7 @@ class HealthMonitorTest implements ReplicaHost {
       new MemberState(
           true, Role.LEADER, 1, 1, 5, 5, 5, "g0", MEMBERS, List.of(), true, false, 0, -1);
 
-  private final HealthMonitor monitor = new HealthMonitor("g0", this);
+  private final HealthMonitor monitor = new HealthMonitor("g0", this, () -> true);
   private final Map<String, PeerReport> reports = new HashMap<>();
   private WriteAccess writeAccess = WriteAccess.UNKNOWN;
 
@@ -75,7 +75,7 @@ class HealthMonitorTest implements ReplicaHost {
   }
 
   private void setReport(String peer, Set<String> unroutableGateways, WriteAccess access) {
-    var service = new ServiceReport(Map.of(), Map.of(), unroutableGateways, access);
+    var service = new ServiceReport(Map.of(), Map.of(), Map.of(), unroutableGateways, access);
     reports.put(
         peer,
         new PeerReport(

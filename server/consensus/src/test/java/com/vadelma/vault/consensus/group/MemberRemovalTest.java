@@ -120,7 +120,8 @@ class MemberRemovalTest {
         new MemberState(
             true, Role.LEADER, 2, 2, 9, 9, 9, "g0", members, List.of(), true, false, 0, -1);
     var service =
-        new ServiceReport(Map.of(), Map.of(0, pendingMembers), Set.of(), WriteAccess.UNKNOWN);
+        new ServiceReport(
+            Map.of(), Map.of(0, pendingMembers), Map.of(), Set.of(), WriteAccess.UNKNOWN);
     report =
         new PeerReport(
             version,

@@ -219,6 +219,7 @@ final class TestCluster implements AutoCloseable {
     volatile Duration loadDelay = Duration.ZERO;
     volatile long providerRoundTripMillis = 1;
     volatile boolean mayLead = true;
+    volatile boolean isDiskFull;
     volatile Set<String> unroutableGateways = Set.of();
     volatile WriteAccess writeAccess = WriteAccess.UNKNOWN;
     volatile Set<Integer> suspectedProviders = Set.of();
@@ -314,6 +315,11 @@ final class TestCluster implements AutoCloseable {
     @Override
     public long getProviderRoundTripMillis() {
       return providerRoundTripMillis;
+    }
+
+    @Override
+    public long getUsableBytes(Path path) {
+      return isDiskFull ? 0 : ReplicaHost.super.getUsableBytes(path);
     }
 
     @Override

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import com.vadelma.vault.consensus.ratis.VoteThreshold;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ThresholdReviewerTest {
   private static final List<String> MEMBERS = List.of("g0", "g1", "g2", "g3", "g4");
 
+  private final List<String> gateways = new ArrayList<>(MEMBERS);
   @TempDir Path root;
   private ThresholdReviewer reviewer;
 
@@ -41,6 +44,16 @@ class ThresholdReviewerTest {
     reviewTwice(68, 68, 68, 68);
 
     assertThresholdIndex(72);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-silent-gateway-keeps-threshold", message = "i:68")
+  void silentGatewayWithoutAReplicaDoesNotKeepTheThreshold() throws IOException {
+    gateways.add("g5");
+
+    reviewTwice(68, 68, 68, 68, 68);
+
+    assertThresholdIndex(68);
   }
 
   @Test
@@ -94,6 +107,6 @@ class ThresholdReviewerTest {
               0,
               -1));
     }
-    reviewer.reviewStates("g0", states, MEMBERS);
+    reviewer.reviewStates("g0", states, gateways);
   }
 }

@@ -72,6 +72,28 @@ class VoteThresholdTest {
   }
 
   @Test
+  void startTermIncludesTheTermInWhichBothPeersLostTheirDisks() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      Node survivor = cluster.nodes.getFirst();
+      List<Node> peers = cluster.nodes.subList(1, 3);
+      TestCluster.waitUntil("g0 leads", () -> survivor.isLeading(0));
+      cluster.appendValues(1);
+      long term = survivor.getStatus().term();
+      peers.forEach(Node::stop);
+      TestCluster.waitUntil("g0 steps down", () -> !survivor.isLeading(0));
+
+      for (Node peer : peers) {
+        DurableFiles.deleteRecursively(peer.directory);
+        peer.start();
+      }
+      assertThat(cluster.findLostValues()).isEmpty();
+
+      assertThat(survivor.replicas.get(0).getStartTerm()).isGreaterThanOrEqualTo(term);
+    }
+  }
+
+  @Test
   void secondRestartOfThreeWaitsForTheOverride() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       cluster.startAll();

@@ -59,7 +59,7 @@ public final class BackupEndChecker {
   // Written by the worker, before any extent is checked.
   private final Map<Long, Long> lastSequencesByEpoch = new HashMap<>();
 
-  /** Whether a leader that was elected after this member started has served. */
+  /** Whether a leader that was elected after the start term has served. */
   private boolean hasServingPredecessor;
 
   public BackupEndChecker(BackupContext backup, Inventory inventory) {
@@ -73,7 +73,7 @@ public final class BackupEndChecker {
    * Starts the next step, and returns whether every listed extent has passed. A newer log entry is
    * reported to the inventory.
    *
-   * @param startTerm the term in which this member opened its Raft log
+   * @param startTerm see {@code ReplicatedLog#getStartTerm}
    */
   public boolean checkBackup(long startTerm) {
     if (!hasStarted) {
@@ -162,9 +162,12 @@ public final class BackupEndChecker {
         .toList();
   }
 
-  private static boolean mayHideExtent(List<Integer> awaitedProviders) {
-    return Membership.PROVIDER_COUNT - awaitedProviders.size()
-        < ListingCoverage.MIN_COVERED_PROVIDER_COUNT;
+  /** An acknowledged delete may be at only the providers that prove it. */
+  private boolean mayHideExtent(List<Integer> awaitedProviders) {
+    return hasServingPredecessor
+        ? Membership.PROVIDER_COUNT - awaitedProviders.size()
+            < ListingCoverage.MIN_COVERED_PROVIDER_COUNT
+        : awaitedProviders.size() >= BackupEvidence.MIN_PROVIDER_COUNT;
   }
 
   private void readExtent(BackupName name, int attemptIndex) {

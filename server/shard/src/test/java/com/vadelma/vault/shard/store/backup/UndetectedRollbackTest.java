@@ -63,6 +63,20 @@ class UndetectedRollbackTest {
   }
 
   @Test
+  void oldDirectoryWaitsForTheOnlyTwoProvidersThatHoldADelete() throws Exception {
+    List<StorageMember> holders =
+        shard.members.stream().filter(node -> node.provider() < 2 && node.id() % 3 != 0).toList();
+    var oldDisks = new HashMap<>(shard.disks);
+    oldDisks.keySet().removeAll(holders);
+    oldDisks.replaceAll((_, extents) -> new HashMap<>(extents));
+    oldDisks.values().forEach(extents -> extents.replaceAll((_, shares) -> new HashMap<>(shares)));
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+    shard.disks.putAll(oldDisks);
+
+    assertFetchIsRefused(holders);
+  }
+
+  @Test
   void secondHistoryThatOvertookTheFirstIsReported() throws Exception {
     var firstDisks = Map.copyOf(shard.disks);
     shard.disks.replaceAll((_, _) -> new HashMap<>());
