@@ -1,4 +1,4 @@
-# A revocation from an old directory misses the member's latest key
+# A revocation from an old directory missed the member's latest key
 
 ## Found by
 
@@ -12,23 +12,21 @@ generation-1 key.
 
 ## Cause
 
-`RevocationAuthority.createRevocations` revokes only the generation that the directory knows, so the new key gets generation 1 again.
-`mergeList` unites the two revocations of generation 0 and does not notice that two keys share generation 1.
+A revocation covers only the generation that the directory knows, so the new key got generation 1 again.
+`mergeList` united the two revocations of generation 0 and did not notice that two keys shared generation 1.
 
 ## Fix
 
-Open. A merge that finds another revocation of the same name and generation should revoke the next generation too. That also revokes the
-key in use, so `certificates publish` must then tell the operator to install a new bundle. By reading, revoking the member again after
-`certificates publish` covers both keys.
+If each list has a revocation of a name that the other lacks, the merge also revokes the generation that is valid in the other list, in the same write. The command names the new files.
 
 ## Test
 
-`RevocationListTest.revocationFromARestoredDirectoryCoversALaterKeyAfterAMerge`, an expected failure.
+`RevocationListTest.revocationFromARestoredDirectoryCoversALaterKeyAfterAMerge`.
 
 ## Cost
 
-None yet.
+The key in use is revoked too, so the members refuse that node until it has the new files. The lost key stays valid until the merge.
 
 ## Attempts that failed
 
-None; no fix has been tried.
+None.

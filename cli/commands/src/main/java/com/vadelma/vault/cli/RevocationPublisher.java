@@ -52,9 +52,19 @@ final class RevocationPublisher implements AutoCloseable {
   /** Adds the revocations of the cluster's list to the directory's. */
   void mergeClusterList() throws IOException {
     EncodedList lists = fetchLists(client);
-    deployment.getRevocations().mergeList(lists.crl());
+    mergeList(lists.crl());
     for (byte[] der : Objects.requireNonNullElse(lists.conflictingCrls(), List.<byte[]>of())) {
-      deployment.getRevocations().mergeList(der);
+      mergeList(der);
+    }
+  }
+
+  private void mergeList(byte[] der) throws IOException {
+    for (String name : deployment.getRevocations().mergeList(der)) {
+      System.err.printf(
+          "The cluster has a revocation of %s that this directory lacked, so its latest keys are"
+              + " revoked too. If it is a member, copy the new files in %s to it, unless it runs"
+              + " from this directory.%n",
+          name, deployment.getBundleDirectory(name).resolve("tls"));
     }
   }
 

@@ -18,6 +18,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Maintains {@code authority/revocations.crl}. {@link Deployment#writeBundles} then copies the list
@@ -40,11 +42,12 @@ public final class RevocationAuthority {
 
   /** Revokes every certificate that has been issued to {@code nodeNames}, members or not. */
   public void revokeCertificates(Collection<String> nodeNames) throws IOException {
-    DeploymentLock.runLocked(deployment, () -> addRevocations(createRevocations(nodeNames)));
+    DeploymentLock.runLocked(
+        deployment, () -> addRevocations(createRevocations(nodeNames, readList())));
   }
 
-  private Set<RevocationList.Revocation> createRevocations(Collection<String> nodeNames) {
-    RevocationList current = readList();
+  private Set<RevocationList.Revocation> createRevocations(
+      Collection<String> nodeNames, RevocationList current) {
     var revocations = new HashSet<RevocationList.Revocation>();
     for (String name : Set.copyOf(nodeNames)) {
       if (!NodeIdentity.NAME_PATTERN.matcher(name).matches()) {
@@ -65,15 +68,46 @@ public final class RevocationAuthority {
   /**
    * Adds the revocations of the cluster's list {@code der}, which the file lacks if the directory
    * was restored from an old backup. Nodes accept only a list that has all of their revocations.
+   *
+   * @return the names that it revokes once more, because the two lists have led to different keys
+   *     for them
    */
-  public void mergeList(byte[] der) throws IOException {
+  public Set<String> mergeList(byte[] der) throws IOException {
     RevocationList other;
     try {
       other = RevocationList.parse(der, PemFiles.readCertificate(authorityFile));
     } catch (CRLException e) {
       throw new IOException("a gateway sent an invalid list: " + e.getMessage(), e);
     }
-    DeploymentLock.runLocked(deployment, () -> addRevocations(other.getRevocations()));
+    var divergedNames = new TreeSet<String>();
+    DeploymentLock.runLocked(
+        deployment,
+        () -> {
+          divergedNames.addAll(findDivergedNames(readList(), other));
+          var revocations = new HashSet<>(other.getRevocations());
+          revocations.addAll(createRevocations(divergedNames, other));
+          return addRevocations(revocations);
+        });
+    return divergedNames;
+  }
+
+  /**
+   * Returns the names that {@code local} revoked without knowing of a revocation in {@code other},
+   * and whose key from that revocation is still valid.
+   */
+  private static Set<String> findDivergedNames(RevocationList local, RevocationList other) {
+    Set<String> names = findNamesOfMissingRevocations(local, other);
+    names.retainAll(findNamesOfMissingRevocations(other, local));
+    names.removeIf(name -> local.getValidGeneration(name) > other.getValidGeneration(name));
+    return names;
+  }
+
+  private static Set<String> findNamesOfMissingRevocations(
+      RevocationList source, RevocationList target) {
+    return source.getRevocations().stream()
+        .filter(revocation -> !target.getRevocations().contains(revocation))
+        .map(RevocationList.Revocation::nodeName)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   void revokeRemovedMembers(Membership previous, Membership next) throws IOException {

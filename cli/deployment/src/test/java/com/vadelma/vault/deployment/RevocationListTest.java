@@ -11,7 +11,6 @@ import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.common.RevocationStore;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,7 +117,6 @@ class RevocationListTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "N-second-revocation", message = "revocation of the generation-1 key")
   void revocationFromARestoredDirectoryCoversALaterKeyAfterAMerge() throws Exception {
     RevocationList inEffect = revokeCertificates("g2");
     deployment.writeBundles();
@@ -128,9 +126,12 @@ class RevocationListTest {
 
     revokeCertificates("g2");
     deployment.writeBundles();
-    deployment.getRevocations().mergeList(inEffect.getEncoded());
+    assertThat(deployment.getRevocations().mergeList(inEffect.getEncoded())).containsExactly("g2");
 
     assertThat(isRevoked(lostCertificate)).as("revocation of the generation-1 key").isTrue();
+    deployment.writeBundles();
+    assertThat(deployment.getRevocations().mergeList(inEffect.getEncoded())).isEmpty();
+    assertThat(isRevoked(readCertificate("g2"))).isFalse();
   }
 
   @Test
