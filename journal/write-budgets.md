@@ -33,7 +33,7 @@ Each rule closes a case that the ones above it left open.
 While requests arrive, a provider that keeps reporting losses makes the leader rewrite log pads, about 200 extents a second in the
 run above. They are deleted again, so they cost bandwidth and no space. Pauses that doubled from the start kept writes off for as long as the fault had
 lasted. They now stay at 8 s until the retries have spent a reserve, which at one write window each takes 9 minutes for an empty shard and
-3 hours for a full one. Then they double up to an hour, since the garbage cannot be deleted while the backup fails. A change of leader ends a pause.
+3 hours for a full one. Then they double up to an hour. A stored probe ends a pause, at most once in 50 s, and so does a change of leader.
 
 ## Log pads under requests
 

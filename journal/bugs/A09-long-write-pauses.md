@@ -8,13 +8,12 @@
 
 **Fix.** A pause of over 8 s ends once the provider stores a probe of a flush's size (`BatchProbe`). Its twin, the pause of the pad pool's
 replenishment, ends once no node has restarted or returned for 30 s. A provider can forge both, so a budget allows four early ends in
-a row and then one in 15 minutes. After a fault that neither signal shows, service can therefore take 15 minutes to resume.
+a row and then one in 50 s, so writes resume within a minute of any fault (N-write-pause). The first fix allowed one in 15 minutes, for fear that
+retries would fill the other providers. But they do not accumulate: failed extents are released, and writes stop once a deletion has waited 10 s for the backup.
+While one provider failed every batch for 40 minutes of virtual time, a healthy node held 5,700 to 10,200 shares, and 5,800 at the end.
 
 **Test.** `StorageNodesTest` and `PadReplenishmentTest`.
 
-**Cost.** By calculation, a lying provider causes four useless retries an hour instead of one.
+**Cost.** By calculation, a lying provider causes up to 72 useless retries an hour for each shard, instead of one.
 
 **Attempts that failed.** None.
-
-**Open** (N-write-pause). `StorageNodesTest.writesResumeSoonAfterAFaultThatProbesDoNotShow` is an expected failure. Each retry leaves shares at three providers,
-which cannot be deleted while the backup fails. Retries at a fixed interval would therefore fill their disks, unless such shares were deleted without the backup.

@@ -22,8 +22,8 @@ When a leader's puts fail at a provider, its `WriteProber` sends write probes th
 
 ## Cost
 
-While a provider is unwritable, each gateway sends one share a second to each of its nodes. The handover took under 20 s, against 3 s for a complete cut. A path that carries one share but no larger put is not detected.
+While a provider is unwritable, each gateway sends 64 shares a second (197 KB) to each of its nodes. The handover took under 20 s, against 3 s for a complete cut. A path that carries a full log batch but no flush is not detected.
 
 ## Attempts that failed
 
-Handing over to any healthy member chose one that had not yet probed the provider.
+Probes of one share missed a path that carries no larger put. Handing over to any healthy member chose one that had not yet probed the provider.

@@ -29,6 +29,9 @@ final class WriteProber implements AutoCloseable {
   private static final long ROUND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A full log batch, because a path may carry only small puts. */
+  private static final int PROBE_SHARE_COUNT = 64;
+
   /** Outlasts one failed round, by which gateways differ at the end of a provider's fault. */
   private static final int WRITABLE_AFTER_ROUNDS = 4;
 
@@ -117,7 +120,8 @@ final class WriteProber implements AutoCloseable {
 
   private CompletableFuture<Boolean> probeNode(StorageMember node) {
     Request.Put put =
-        Request.Put.createWriteProbe(node.id(), pageBytes, Request.Put.Stream.LOG, random);
+        Request.Put.createWriteProbe(
+            node.id(), PROBE_SHARE_COUNT, pageBytes, Request.Put.Stream.LOG, random);
     return transport
         .sendAsync(node, put, PROBE_TIMEOUT_NANOS)
         .thenApply(

@@ -136,6 +136,26 @@ class ProviderMonitorTest implements Scheduler {
   }
 
   @Test
+  void writeProberDetectsAPathThatCarriesOnlyOneShare() {
+    monitor.close();
+    var prober =
+        new WriteProber(
+            this,
+            (node, request, timeoutNanos, callback) -> {
+              isSilent = _ -> request instanceof Request.Put put && put.labels().size() > 1;
+              answerProbe(node, request, timeoutNanos, callback);
+            },
+            () -> membership,
+            512,
+            () -> Set.of(2));
+    prober.scheduleRound();
+
+    runTicks(10);
+
+    assertThat(prober.getAccess()).isEqualTo(new WriteAccess(Set.of(2), Set.of()));
+  }
+
+  @Test
   void newNodesDoNotCountAsSilent() {
     List<StorageMember> nodes =
         IntStream.range(0, 24)

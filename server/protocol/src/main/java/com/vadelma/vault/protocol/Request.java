@@ -46,15 +46,19 @@ public sealed interface Request {
     }
 
     /**
-     * Creates a put of one random share. All gateways use one extent per node for these, so each
-     * deletion of it also removes any earlier probe.
+     * Creates a put of {@code shareCount} random shares. All gateways use one extent per node for
+     * these, so each deletion of it also removes any earlier probe.
      */
     public static Put createWriteProbe(
-        int nodeId, int pageBytes, Stream stream, RandomGenerator random) {
-      byte[] share = new byte[pageBytes];
-      random.nextBytes(share);
-      var label = new Label(random.nextLong(), random.nextLong());
-      return new Put(nodeId, Label.getWriteProbeExtent(nodeId), List.of(label), share, stream);
+        int nodeId, int shareCount, int pageBytes, Stream stream, RandomGenerator random) {
+      byte[] shares = new byte[shareCount * pageBytes];
+      random.nextBytes(shares);
+      List<Label> labels =
+          IntStream.range(0, shareCount)
+              .mapToObj(_ -> new Label(random.nextLong(), random.nextLong()))
+              .sorted()
+              .toList();
+      return new Put(nodeId, Label.getWriteProbeExtent(nodeId), labels, shares, stream);
     }
 
     /** Returns a put of other shares with the same owner, extent and stream. */

@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.store.nodes;
 
-import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -8,7 +7,6 @@ import com.vadelma.vault.shard.core.RequestSizes;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 
 /**
  * Ends a long suspension of one provider's {@link FailedWriteBudget} once a write quorum stores a
@@ -39,7 +37,13 @@ final class BatchProbe {
     Layout layout = nodes.chooseLayout(provider, true);
     var missingCount = new AtomicInteger(nodes.getRedundancy(layout).getWriteQuorum());
     for (StorageNode node : nodes.findNodes(layout.nodeIds())) {
-      Request.Put put = createProbe(node, RequestSizes.MAX_FLUSH_SLOTS / layout.stripeWidth());
+      Request.Put put =
+          Request.Put.createWriteProbe(
+              node.getId(),
+              RequestSizes.MAX_FLUSH_SLOTS / layout.stripeWidth(),
+              context.settings.pageBytes(),
+              Request.Put.Stream.DATA,
+              context.random);
       nodes.sendRequest(
           node,
           put,
@@ -50,19 +54,5 @@ final class BatchProbe {
             }
           });
     }
-  }
-
-  /** Returns a put of {@code shareCount} random shares, which the caller deletes again. */
-  private Request.Put createProbe(StorageNode node, int shareCount) {
-    byte[] shares = new byte[shareCount * context.settings.pageBytes()];
-    context.random.nextBytes(shares);
-    List<Label> labels =
-        Stream.generate(() -> new Label(context.random.nextLong(), context.random.nextLong()))
-            .limit(shareCount)
-            .sorted()
-            .toList();
-    return Request.Put.createWriteProbe(
-            node.getId(), context.settings.pageBytes(), Request.Put.Stream.DATA, context.random)
-        .withShares(labels, shares);
   }
 }

@@ -26,7 +26,7 @@ public final class FailedWriteBudget {
 
   private static final long MAX_SUSPENSION_NANOS = TimeUnit.HOURS.toNanos(1);
 
-  private static final long EARLY_END_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(15);
+  private static final long EARLY_END_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(50);
 
   /** Allows a burst of four early ends. */
   private static final long MAX_EARLY_END_CREDIT_NANOS = 3 * EARLY_END_PERIOD_NANOS;

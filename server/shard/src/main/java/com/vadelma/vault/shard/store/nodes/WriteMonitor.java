@@ -79,7 +79,7 @@ final class WriteMonitor {
   private void sendProbe(StorageNode node, Request.Put.Stream stream, Runnable onFailure) {
     var put =
         Request.Put.createWriteProbe(
-            node.getId(), context.settings.pageBytes(), stream, context.random);
+            node.getId(), 1, context.settings.pageBytes(), stream, context.random);
     nodes.sendRequest(
         node,
         put,

@@ -6,9 +6,10 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.ShardFixture;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -99,7 +100,6 @@ class StorageNodesTest {
 
   /** The provider stores every probe, and fails every batch for 400 s. */
   @Test
-  @ExpectedFailure(issue = "N-write-pause", message = "writes a minute after the fault")
   void writesResumeSoonAfterAFaultThatProbesDoNotShow() throws Exception {
     var fixture = new ShardFixture(1);
     var context = fixture.createContext();
@@ -119,6 +119,29 @@ class StorageNodesTest {
     fixture.runFor(Duration.ofMinutes(1));
 
     assertThat(nodes.isWritable()).as("writes a minute after the fault").isTrue();
+  }
+
+  /** The provider stores every probe and fails every batch, also those of the backup. */
+  @Test
+  void retriesOfFailedBatchesDoNotFillTheOtherProviders() throws Exception {
+    var fixture = new ShardFixture(1);
+    fixture.storeRecord(0, "body");
+    fixture.isReplyDropped =
+        (node, put) ->
+            node.provider() == 3 && !put.extent().equals(Label.getWriteProbeExtent(node.id()));
+    int[] shareCounts = new int[8];
+    for (int period = 0; period < shareCounts.length; period++) {
+      for (int count = 0; count < 60; count++) {
+        fixture.storeRecord(count, "body");
+        fixture.runFor(Duration.ofSeconds(5));
+      }
+      shareCounts[period] =
+          fixture.disks.get(fixture.members.getFirst()).values().stream().mapToInt(Map::size).sum();
+    }
+
+    assertThat(Arrays.stream(shareCounts, 4, 8).max().orElseThrow())
+        .as("most shares on a healthy node in the last 20 minutes, against the first 20")
+        .isLessThanOrEqualTo(Arrays.stream(shareCounts, 0, 4).max().orElseThrow());
   }
 
   @Test
