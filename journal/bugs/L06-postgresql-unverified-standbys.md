@@ -21,14 +21,16 @@ The wait after a commit accepted a connection whose position was hidden, and any
   with that name is invisible while it is disconnected.
 - A gateway that sees two standbys of one name flush new WAL creates a marker table. The name then stays refused after one of them
   disconnects, also after a failover. One connection that only lingers flushes nothing, and leaves no marker.
+- The first request that sees both waits up to 0.8 s for that flush. Earlier it took up to three requests, and a duplicate that left between them was missed.
 
 Two standbys of one name that no gateway sees at the same time cannot be detected. The primary keeps no state of a disconnected standby, and
-the sequence equals the replacement of a lost machine. Promoting the older one is like restoring a backup, which the manual forbids.
+the sequence equals the replacement of a lost machine. Promoting the older one is like restoring a backup, which the manual forbids. `duplicateThatNoRequestHasSeenIsDetected` is an expected failure (N-unseen-duplicate).
 
 ## Test
 
 `PostgresqlStandbyTest`: `roleWithoutStatisticsIsRefused`, `twoStandbysWithOneNameAreRefused`,
-`nameThatAnyStandbyCanHaveIsRefused`, `disconnectedStandbyWithADuplicateNameIsDetected` and `lingeringConnectionIsNotRecordedAsADuplicate`.
+`nameThatAnyStandbyCanHaveIsRefused`, `disconnectedStandbyWithADuplicateNameIsDetected`,
+`duplicateThatOnlyOneRequestHasSeenIsDetected` and `lingeringConnectionIsNotRecordedAsADuplicate`.
 
 ## Cost
 

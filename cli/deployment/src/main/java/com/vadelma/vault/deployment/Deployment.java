@@ -178,7 +178,7 @@ public final class Deployment {
       return false;
     }
     getRevocations().revokeRemovedMembers(state.membership(), committed);
-    writeStateDurably(state.withMembers(state.storageNodeNames(), committed));
+    writeStateDurably(state.withCommittedMembership(committed));
     for (String name : committed.listGatewayNames()) {
       if (Files.isDirectory(getBundleDirectory(name))) {
         BundleWriter.updateMembership(getBundleDirectory(name), committed, readState().clusterId());

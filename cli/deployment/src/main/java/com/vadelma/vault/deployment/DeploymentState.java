@@ -1,7 +1,9 @@
 package com.vadelma.vault.deployment;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -34,6 +36,19 @@ record DeploymentState(
             BigDecimal.valueOf(padSeedBytes),
             "data_pieces",
             BigDecimal.valueOf(dataPieces)));
+  }
+
+  /** Frees the names of the nodes that {@code committed} has removed, but not their ids. */
+  DeploymentState withCommittedMembership(Membership committed) {
+    var names = new ArrayList<>(storageNodeNames);
+    for (StorageMember node : membership.nodes()) {
+      int index = names.indexOf(node.name());
+      if (index >= 0
+          && committed.findNode(node.name()).filter(kept -> kept.id() == node.id()).isEmpty()) {
+        names.set(index, "%s (removed id %d)".formatted(node.name(), node.id()));
+      }
+    }
+    return withMembers(names, committed);
   }
 
   DeploymentState withMembers(List<String> newNodeNames, Membership newMembership) {

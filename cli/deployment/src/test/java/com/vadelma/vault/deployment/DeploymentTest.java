@@ -154,6 +154,15 @@ class DeploymentTest {
   }
 
   @Test
+  void nodeThatTakesARemovedNodesNameGetsANewId() throws IOException {
+    Membership full = addNode("first");
+    deployment.recordMembership(new Membership(2, full.gateways(), full.nodes()));
+    deployment.recordMembership(new Membership(3, full.gateways(), full.nodes().subList(0, 28)));
+
+    assertThat(addNode("first").nodes().getLast().id()).isEqualTo(30);
+  }
+
+  @Test
   void memberCannotLeaveTheTopologyUndrained() throws IOException {
     deployment.recordMembership(addNode("first"));
     assertThatThrownBy(() -> deployment.replaceTopology(topology))

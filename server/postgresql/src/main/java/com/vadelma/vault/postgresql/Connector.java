@@ -4,6 +4,7 @@ import com.vadelma.vault.common.PostgresqlConnection;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,13 +64,45 @@ final class Connector {
     return !connection.getMetaData().getURL().equals(LAST_HOST_URLS.get(settings.url()));
   }
 
-  Connection openConnection(PostgresqlConnection settings) throws SQLException {
+  /**
+   * Makes later connections start with another host, if its commits are durable. An old primary
+   * that has restarted accepts connections, but has lost its standbys.
+   */
+  void searchDurableHost(PostgresqlConnection settings) throws SQLException {
+    String lastUrl = LAST_HOST_URLS.get(settings.url());
+    Properties properties = createProperties(settings);
+    for (String url : splitUrl(settings.url())) {
+      if (lastUrl != null && !url.equals(lastUrl) && isDurableHost(url, properties, settings)) {
+        LAST_HOST_URLS.put(settings.url(), url);
+        return;
+      }
+    }
+  }
+
+  private static boolean isDurableHost(
+      String url, Properties properties, PostgresqlConnection settings) {
+    try (Connection connection = DriverManager.getConnection(url, properties);
+        Statement statement = connection.createStatement()) {
+      Session.checkDurability(
+          statement.executeQuery(Statements.formatDurabilityCheck(settings.requiresStandby())));
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  private static Properties createProperties(PostgresqlConnection settings) throws SQLException {
     var properties = new Properties();
     properties.putAll(DEFAULT_PROPERTIES);
     properties.putAll(FIXED_PROPERTIES);
     checkFixedProperties(settings.url(), properties);
     properties.setProperty("user", settings.user());
     properties.setProperty("password", settings.password());
+    return properties;
+  }
+
+  Connection openConnection(PostgresqlConnection settings) throws SQLException {
+    Properties properties = createProperties(settings);
     List<String> urls = splitUrl(settings.url());
     var failures = new ArrayList<String>();
     int firstHostIndex = Math.max(0, urls.indexOf(LAST_HOST_URLS.getOrDefault(settings.url(), "")));

@@ -34,6 +34,19 @@ final class DuplicateStandbyDetector {
         set_config('synchronous_commit', 'local', true)
       """;
 
+  /** Ends before the timeout of a shard's request. */
+  @SuppressWarnings("InlineFormatString")
+  private static final String WAIT_FOR_FLUSH =
+      """
+      DO $$ BEGIN
+        WHILE clock_timestamp() < statement_timestamp() + interval '0.8 s'
+            AND EXISTS (SELECT FROM pg_stat_replication WHERE pid = ANY ('%s')
+              AND (replay_lsn IS NULL OR flush_lsn IS NULL OR least(sent_lsn, flush_lsn) < '%s')) LOOP
+          PERFORM pg_sleep(0.005);
+        END LOOP;
+      END $$
+      """;
+
   /** The connection of a WAL archiver or of a base backup has no replay_lsn. */
   @SuppressWarnings("InlineFormatString")
   private static final String CREATE_MARKER_TABLES =
@@ -54,21 +67,27 @@ final class DuplicateStandbyDetector {
 
   private volatile @Nullable Observation observation;
 
-  /** Call it repeatedly while the server is refused. It does not wait for the standbys. */
+  /**
+   * Call it repeatedly while the server is refused. It waits briefly for the standbys when it first
+   * sees them, since one may be gone at the next call.
+   */
   void recordDuplicates(Connection connection) {
     try (Statement statement = connection.createStatement()) {
       String pids = queryText(statement, LIST_DUPLICATE_PIDS);
-      Observation previous = observation;
+      Observation current = observation;
       if (pids == null) {
         observation = null;
-      } else if (previous == null || !previous.pids().equals(pids)) {
-        observation =
-            new Observation(pids, Objects.requireNonNull(queryText(statement, WRITE_WAL_RECORD)));
-      } else {
-        statement.execute(
-            CREATE_MARKER_TABLES.formatted(
-                Statements.DUPLICATE_MARKER_NAME, pids, previous.walPosition()));
+        return;
       }
+      if (current == null || !current.pids().equals(pids)) {
+        current =
+            new Observation(pids, Objects.requireNonNull(queryText(statement, WRITE_WAL_RECORD)));
+        observation = current;
+        statement.execute(WAIT_FOR_FLUSH.formatted(pids, current.walPosition()));
+      }
+      statement.execute(
+          CREATE_MARKER_TABLES.formatted(
+              Statements.DUPLICATE_MARKER_NAME, pids, current.walPosition()));
     } catch (SQLException e) {
       LOG.debug("Cannot record duplicate standbys: {}", ServerClient.describeFailure(e));
     }

@@ -9,6 +9,7 @@ import com.vadelma.vault.protocol.StorageTransport;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Stores shares in PostgreSQL servers. One instance serves all shards of a gateway. */
 public final class PostgresqlStorageTransport implements StorageTransport, AutoCloseable {
@@ -44,8 +45,19 @@ public final class PostgresqlStorageTransport implements StorageTransport, AutoC
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
     clients
-        .computeIfAbsent(node.name(), _ -> new ServerClient(node, config, registry, maxSessions))
+        .compute(node.name(), (_, client) -> selectClient(client, node))
         .send(request, timeoutNanos, callback);
+  }
+
+  /** Replaces the {@code client} of a removed member that had the name of {@code node}. */
+  private ServerClient selectClient(@Nullable ServerClient client, StorageMember node) {
+    if (client != null && client.getMemberId() == node.id()) {
+      return client;
+    }
+    if (client != null) {
+      Thread.startVirtualThread(client::close);
+    }
+    return new ServerClient(node, config, registry, maxSessions);
   }
 
   @Override

@@ -37,6 +37,8 @@ final class ServerClient {
   private static final String NO_FAILURE = "";
   private static final long MAINTENANCE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long HOST_SEARCH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** How long a rejected put makes the server count as low on space. */
   private static final long FULL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -60,6 +62,7 @@ final class ServerClient {
   private final Connector connector = new Connector();
   private final DuplicateStandbyDetector duplicateDetector = new DuplicateStandbyDetector();
   private final AtomicLong nextMaintenanceNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong nextHostSearchNanos = new AtomicLong(System.nanoTime());
   private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_REQUESTS);
   private final Semaphore sessionPermits;
   private final Deque<Session> idleSessions = new ConcurrentLinkedDeque<>();
@@ -103,6 +106,10 @@ final class ServerClient {
         });
   }
 
+  int getMemberId() {
+    return member.id();
+  }
+
   void close() {
     isClosed = true;
     closeIdleSessions();
@@ -110,7 +117,8 @@ final class ServerClient {
 
   /**
    * Repeats {@code request} once on a new session if an idle one turns out to be disconnected, as
-   * after a restart of the server. Every request is idempotent.
+   * after a restart of the server, or is refused, since only a new session records duplicate
+   * standbys. Every request is idempotent.
    */
   private Response executeRequest(Request request, BooleanSupplier hasTimedOut) {
     return executeAttempt(request, idleSessions.pollFirst(), hasTimedOut);
@@ -151,12 +159,29 @@ final class ServerClient {
         session.close();
       }
       closeIdleSessions();
-      if (idleSession != null && isDisconnection(e) && !hasTimedOut.getAsBoolean()) {
+      boolean isRefused = Session.isDurabilityRefusal(e);
+      if (idleSession != null && (isRefused || isDisconnection(e)) && !hasTimedOut.getAsBoolean()) {
         return executeAttempt(request, null, hasTimedOut);
+      }
+      if (isRefused && claimPeriod(nextHostSearchNanos, HOST_SEARCH_PERIOD_NANOS)) {
+        // No request waits for it, since a silent host would replace the reason by a timeout.
+        Thread.startVirtualThread(
+            () -> BoundedSocketFactory.callWithLimit(MAX_OVERHEAD_BYTES, this::searchDurableHost));
       }
       String reason = describeFailure(e);
       logChangeOfState(reason);
       return new Response.Unreachable(reason);
+    }
+  }
+
+  /** Returns whether the search ran to its end. */
+  private boolean searchDurableHost() {
+    try {
+      connector.searchDurableHost(config.readPostgresqlConnection(name));
+      return true;
+    } catch (SQLException | RuntimeException e) {
+      LOG.debug("Cannot search the hosts of {}: {}", name, describeFailure(e));
+      return false;
     }
   }
 

@@ -321,6 +321,10 @@ final class Session {
     }
   }
 
+  static boolean isDurabilityRefusal(Exception failure) {
+    return String.valueOf(failure.getMessage()).startsWith(NOT_DURABLE);
+  }
+
   static void checkDurability(ResultSet result) throws SQLException {
     result.next();
     String problem = result.getString(1);

@@ -16,7 +16,7 @@ final class InMemoryDatabaseRegistry implements DatabaseRegistry {
 
   @Override
   public @Nullable UUID findId(StorageMember member) {
-    return idsByName.get(member.name());
+    return idsByName.get(toKey(member));
   }
 
   @Override
@@ -27,8 +27,13 @@ final class InMemoryDatabaseRegistry implements DatabaseRegistry {
   @Override
   public boolean proposeId(StorageMember member, UUID databaseId, boolean holdsShares) {
     if (hasCaughtUp) {
-      idsByName.putIfAbsent(member.name(), databaseId);
+      idsByName.putIfAbsent(toKey(member), databaseId);
     }
     return holdsShares;
+  }
+
+  /** Like a gateway, tells the first member from a later one with its name. */
+  private static String toKey(StorageMember member) {
+    return member.id() == 1 ? member.name() : member.name() + "/" + member.id();
   }
 }

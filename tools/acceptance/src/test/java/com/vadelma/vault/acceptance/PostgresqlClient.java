@@ -79,7 +79,11 @@ final class PostgresqlClient implements AutoCloseable {
   }
 
   Response sendRequest(Request request) {
-    return transport.sendAsync(member, request, TIMEOUT.toNanos()).join();
+    return sendRequest(member, request);
+  }
+
+  Response sendRequest(StorageMember target, Request request) {
+    return transport.sendAsync(target, request, TIMEOUT.toNanos()).join();
   }
 
   Request.Put storeShare(long seed) {

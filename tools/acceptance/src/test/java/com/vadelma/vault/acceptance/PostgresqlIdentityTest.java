@@ -60,6 +60,17 @@ class PostgresqlIdentityTest {
   }
 
   @Test
+  void memberThatTakesARemovedMembersNameUsesANewDatabase() throws SQLException {
+    server.executeSql("DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
+    var successor =
+        new Membership.StorageMember(
+            2, "p0-pg", 0, "operator", client.member.kind(), "machine", "127.0.0.1", 0, false);
+
+    assertThat(client.sendRequest(successor, new Request.Probe()))
+        .isInstanceOf(Response.Done.class);
+  }
+
+  @Test
   void onlyAnExistingMemberClaimsTablesWithoutIdentity() throws IOException, SQLException {
     removeIdentity(client, "public");
     try (var joining = createClient("cluster", "p0-pg2")) {

@@ -35,6 +35,9 @@ class PostgresqlStandbyTest {
   private static final String WAIT_FOR_TWO_STANDBYS =
       "DO $$ BEGIN WHILE (SELECT count(replay_lsn) FROM pg_stat_replication) < 2 LOOP"
           + " PERFORM pg_sleep(0.01); PERFORM pg_stat_clear_snapshot(); END LOOP; END $$";
+  private static final String WAIT_FOR_ONE_STANDBY =
+      "DO $$ BEGIN WHILE (SELECT count(*) FROM pg_stat_replication) > 1 LOOP"
+          + " PERFORM pg_sleep(0.01); PERFORM pg_stat_clear_snapshot(); END LOOP; END $$";
 
   @AutoClose private static PostgresqlServer primary;
   @AutoClose private static PostgresqlServer standby;
@@ -125,9 +128,7 @@ class PostgresqlStandbyTest {
     try (var duplicate = primary.startStandby("b")) {
       client.waitForProbe("standby b has 2 connections, and two standbys have used that name");
       duplicate.killProcesses();
-      primary.executeSql(
-          "DO $$ BEGIN WHILE (SELECT count(*) FROM pg_stat_replication) > 1 LOOP"
-              + " PERFORM pg_sleep(0.01); PERFORM pg_stat_clear_snapshot(); END LOOP; END $$");
+      primary.executeSql(WAIT_FOR_ONE_STANDBY);
       assertThat(client.sendRequest(StorageClient.createPut(new Random(3), 1)))
           .as("a put that a standby named b lacks")
           .isInstanceOf(Response.Unreachable.class);
@@ -138,6 +139,49 @@ class PostgresqlStandbyTest {
       primary.executeSql("DROP TABLE IF EXISTS " + DUPLICATE_MARKER);
     }
     client.storeShare(3);
+  }
+
+  @Test
+  void duplicateThatOnlyOneRequestHasSeenIsDetected() throws IOException, SQLException {
+    try (var duplicate = primary.startStandby("b")) {
+      primary.executeSql(WAIT_FOR_TWO_STANDBYS);
+      assertThat(client.sendRequest(new Request.Probe()).toString())
+          .contains("standby b has 2 connections");
+      duplicate.killProcesses();
+      primary.executeSql(WAIT_FOR_ONE_STANDBY);
+      client.assertPutIsRefused("DROP TABLE " + DUPLICATE_MARKER);
+    } finally {
+      primary.executeSql("DROP TABLE IF EXISTS " + DUPLICATE_MARKER);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-unseen-duplicate", message = "a put that a standby named b lacks")
+  void duplicateThatNoRequestHasSeenIsDetected() throws IOException, SQLException {
+    try (var duplicate = primary.startStandby("b")) {
+      primary.executeSql(WAIT_FOR_TWO_STANDBYS);
+      duplicate.killProcesses();
+      primary.executeSql(WAIT_FOR_ONE_STANDBY);
+      assertThat(client.sendRequest(StorageClient.createPut(new Random(7), 1)))
+          .as("a put that a standby named b lacks")
+          .isInstanceOf(Response.Unreachable.class);
+    }
+  }
+
+  /** The old primary is the first host that accepts a connection, and has no standby. */
+  @Test
+  void gatewayLeavesAnOldPrimaryForTheHostWhoseCommitsAreDurable()
+      throws IOException, SQLException {
+    try (var oldPrimary = PostgresqlServer.startPrimary()) {
+      oldPrimary.executeSql("CREATE ROLE vault LOGIN IN ROLE pg_read_all_stats");
+      oldPrimary.setSetting(STANDBY_NAMES, "ANY 1 (b)");
+      String url = PostgresqlServer.formatUrl(oldPrimary.getPort(), primary.getPort());
+      client.setConnection(new PostgresqlConnection(url, "vault", "unused", null, null));
+
+      client.assertPutIsRefused("standby b");
+
+      client.waitForProbe("Done");
+    }
   }
 
   /** A paused standby has a connection that flushes nothing, like one that lingers. */

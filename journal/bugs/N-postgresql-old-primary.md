@@ -1,0 +1,16 @@
+# Gateways stayed with an old PostgreSQL primary
+
+**Found by** a model that wrote none of the code, testing PostgreSQL failover.
+
+**Symptom.** An old primary restarted while the new one was briefly down. Requests were refused until the old one was stopped.
+
+**Cause.** `Connector` starts with the last host that accepted a connection. The old primary accepts them, and then fails the durability check, since it has lost its standbys.
+
+**Fix.** While a server fails that check, `ServerClient` checks the other hosts once a second, and moves to one that passes.
+No request waits for the search, because a silent host would turn the reason in `status` into a timeout.
+
+**Test.** `PostgresqlStandbyTest.gatewayLeavesAnOldPrimaryForTheHostWhoseCommitsAreDurable`.
+
+**Cost.** One connection a second from each transport to each other host, while the server is refused.
+
+**Attempts that failed.** None.
