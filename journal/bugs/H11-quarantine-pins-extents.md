@@ -21,6 +21,9 @@ readable shares, encrypted again, as ordinary entries of new pages, and release 
 and a page's state outside its extent. An exception would remain: the page's own deleted entries cannot be erased without destroying its live ones,
 and an unreachable node erases nothing.
 
+Either design also needs extents that are released at some providers only, since the missing share may return. Listings, stripes and the digests of
+repair all assume whole extents at all four. A drain needs the copying design, because trimming moves no share to the new operator.
+
 ## Test
 
 `UnreachableExtentTest.quarantinedPagesPinNoReachableExtent`, an expected failure. `ErasureTrackerTest.timeWaitsForEveryShardsRelease` covers the warning.

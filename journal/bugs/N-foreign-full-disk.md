@@ -7,6 +7,8 @@
 **Cause.** A delete is answered once the backup holds it, and a backup batch needs a put at every provider. Nodes do not preallocate their reserve.
 
 **Fix.** None. Nodes would have to allocate the reserve in advance, and keep it for the backup and for compaction.
+The whole reserve is about 300 MB for each node, written at its first start. A smaller one serves only the backup, and then the leader must track
+writability by stream: one rejected flush now suspends all puts to a node, and deletes themselves cause flushes.
 
 **Test.** `DiskSpaceTest.deletesContinueOnDisksThatAnotherProgramHasFilled`, an expected failure.
 

@@ -11,6 +11,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.ShardStatus.ExtentRange;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ class ErasureTrackerTest {
   private final Keyring keyring = Keyring.generate(new SecureRandom());
   private final ShardKeys secondShardKeys = new ShardKeys(1, () -> keyring);
   private ErasureTracker tracker;
+  private List<StorageMember> members = MEMBERS;
   private Instant now = START;
   private long nextNumber = 100;
   private long secondOldestNumber;
@@ -84,6 +86,18 @@ class ErasureTrackerTest {
     assertErasureIsLate("nodes [node]");
     nodeTokens = NEW_TOKENS;
     assertTimeAdvances();
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-removed-member-erasure", message = "erasure time after the removal")
+  void timeDoesNotPassSharesThatARemovedNodeHasNotErased() {
+    nodeTokens = OLD_TOKENS;
+    assertErasureIsLate("nodes [node]");
+
+    members = MEMBERS.subList(1, 2);
+    observeHourly(2);
+
+    assertThat(tracker.getErasedBefore()).as("erasure time after the removal").isNull();
   }
 
   @Test
@@ -193,7 +207,7 @@ class ErasureTrackerTest {
               new ExtentRange(100, nextNumber), new ExtentRange(secondOldestNumber, nextNumber));
       tracker.addObservation(
           new ErasureTracker.Observation(
-              now.toEpochMilli(), ranges, List.of(nextNumber, nextNumber), MEMBERS));
+              now.toEpochMilli(), ranges, List.of(nextNumber, nextNumber), members));
       now = now.plus(Duration.ofHours(1));
       nextNumber++;
     }
