@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
@@ -32,6 +33,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,16 +105,22 @@ public final class ShardSplitter implements AutoCloseable {
     return shardMap.get();
   }
 
-  Route getRoute(ClusterInspector inspector) {
+  Route getRoute(
+      ClusterInspector inspector, Function<String, PostgresqlConnection> settingsReader) {
     return Route.ofAdmin(
         "PUT",
         "shards",
         Action.CHANGE_MEMBERSHIP,
-        request -> Reply.ofJson(200, requestSplit(request.parseBody(Target.class), inspector)));
+        request ->
+            Reply.ofJson(
+                200, requestSplit(request.parseBody(Target.class), inspector, settingsReader)));
   }
 
   /** Repeating a successful request succeeds. */
-  private Target requestSplit(Target target, ClusterInspector inspector)
+  private Target requestSplit(
+      Target target,
+      ClusterInspector inspector,
+      Function<String, PostgresqlConnection> settingsReader)
       throws InterruptedException {
     if (shardMap.get().countShards() == target.shardCount()) {
       return target;
@@ -126,7 +134,8 @@ public final class ShardSplitter implements AutoCloseable {
     }
     checkMapIsComplete();
     ShardMap plan = planSplit(shardMap.get(), target.shardCount());
-    List<String> obstacles = new SpaceCheck(inspector.inspectCluster()).listSplitObstacles(plan);
+    List<String> obstacles =
+        new SpaceCheck(inspector.inspectCluster()).listSplitObstacles(plan, settingsReader);
     if (!obstacles.isEmpty()) {
       throw new ProblemException(
           Problem.CONFLICT, "The split is refused: " + String.join("; ", obstacles) + ".");

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /**
  * Estimates from the nodes' reports whether a provider can hold its shares after a drain or a
  * change of machines, or during a split, without its nodes' reserves. PostgreSQL members report no
- * space, so a drain is checked against their configured capacity.
+ * space, so they are checked against their configured capacity.
  */
 record SpaceCheck(ClusterReport report) {
   /** A node with less than this fraction of the fullest node's bytes is new, or already drained. */
@@ -27,11 +27,18 @@ record SpaceCheck(ClusterReport report) {
   private static final int BYTES_PER_MIB = 1 << 20;
 
   /** Returns why the providers cannot hold a second copy of the records that {@code plan} moves. */
-  List<String> listSplitObstacles(ShardMap plan) {
+  List<String> listSplitObstacles(
+      ShardMap plan, Function<String, PostgresqlConnection> settingsReader) {
     double movingFraction =
         plan.listUnsettledChildren().stream().mapToDouble(child -> 1.0 / child.modulus()).sum();
     return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .mapToObj(provider -> findObstacle(report.membership(), provider, 1 + movingFraction))
+        .mapToObj(
+            provider ->
+                findObstacle(report.membership(), provider, 1 + movingFraction)
+                    .or(
+                        () ->
+                            findPostgresqlObstacle(
+                                report.membership(), provider, 1 + movingFraction, settingsReader)))
         .flatMap(Optional::stream)
         .toList();
   }
@@ -73,34 +80,48 @@ record SpaceCheck(ClusterReport report) {
   /** Returns why the PostgreSQL members that a drain in {@code next} leaves are too small. */
   List<String> listPostgresqlObstacles(
       Membership next, Function<String, PostgresqlConnection> settingsReader) {
-    // The live bytes are a lower bound, for a cluster in which no node reports its space.
-    double requiredBytes =
-        Math.max(
-            estimateShareBytes(),
-            report.shards().stream().mapToDouble(ClusterReport.ShardReport::liveBytes).sum());
     var obstacles = new ArrayList<String>();
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      List<StorageMember> nodes = PeerGroup.listEligibleNodes(next.listActiveNodes(provider));
       boolean startsDrain =
           report.membership().listActiveNodes(provider).stream()
               .anyMatch(
                   node -> next.findNode(node.name()).filter(StorageMember::draining).isPresent());
-      if (startsDrain && nodes.stream().allMatch(node -> node.kind() == StorageKind.POSTGRESQL)) {
-        double maxBytes =
-            nodes.stream()
-                .mapToDouble(node -> settingsReader.apply(node.name()).computeMaxShareBytes())
-                .sum();
-        if (maxBytes <= requiredBytes) {
-          obstacles.add(
-              "provider %d would need %d MiB for shares, but its capacity_mib allows only %d MiB; add space or delete records first"
-                  .formatted(
-                      provider,
-                      (long) Math.ceil(requiredBytes / BYTES_PER_MIB),
-                      (long) (maxBytes / BYTES_PER_MIB)));
-        }
+      if (startsDrain) {
+        findPostgresqlObstacle(next, provider, 1, settingsReader).ifPresent(obstacles::add);
       }
     }
     return obstacles;
+  }
+
+  /** Like {@link #findObstacle}, for a provider that has only PostgreSQL members. */
+  private Optional<String> findPostgresqlObstacle(
+      Membership membership,
+      int provider,
+      double growthFactor,
+      Function<String, PostgresqlConnection> settingsReader) {
+    List<StorageMember> nodes = PeerGroup.listEligibleNodes(membership.listActiveNodes(provider));
+    if (!nodes.stream().allMatch(node -> node.kind() == StorageKind.POSTGRESQL)) {
+      return Optional.empty();
+    }
+    // The live bytes are a lower bound, for a cluster in which no node reports its space.
+    double requiredBytes =
+        growthFactor
+            * Math.max(
+                estimateShareBytes(),
+                report.shards().stream().mapToDouble(ClusterReport.ShardReport::liveBytes).sum());
+    double maxBytes =
+        nodes.stream()
+            .mapToDouble(node -> settingsReader.apply(node.name()).computeMaxShareBytes())
+            .sum();
+    if (maxBytes > requiredBytes) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "provider %d would need %d MiB for shares, but its capacity_mib allows only %d MiB; add space or delete records first"
+            .formatted(
+                provider,
+                (long) Math.ceil(requiredBytes / BYTES_PER_MIB),
+                (long) (maxBytes / BYTES_PER_MIB)));
   }
 
   /**

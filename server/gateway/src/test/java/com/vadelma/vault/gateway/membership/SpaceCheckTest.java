@@ -114,12 +114,29 @@ class SpaceCheckTest {
     assertThat(listDrainObstacles(1)).isEmpty();
   }
 
+  /** The shares take 60 MiB, half of them move, and each needs three times its bytes. */
+  @ParameterizedTest
+  @CsvSource({"269, 1", "271, 0", ", 0"})
+  void splitNeedsSpaceAtAPostgresqlMember(Long capacityMib, int obstacleCount) {
+    cluster.nodes.removeIf(node -> node.provider() == 0);
+    cluster.nodes.add(
+        new StorageMember(
+            99, "p0-pg", 0, "host", Membership.StorageKind.POSTGRESQL, "pg", "pg", 5432, false));
+    var settings = new PostgresqlConnection("url", "user", "password", capacityMib, null);
+
+    assertThat(
+            new SpaceCheck(createReport())
+                .listSplitObstacles(ShardMap.createInitial(1).planSplit(2), _ -> settings))
+        .hasSize(obstacleCount);
+  }
+
   @Test
   void splitNeedsSpaceForASecondCopyOfTheMovingRecords() {
     var check = new SpaceCheck(createReport());
 
-    assertThat(check.listSplitObstacles(ShardMap.createInitial(1).planSplit(2))).isEmpty();
-    assertThat(check.listSplitObstacles(ShardMap.createInitial(1).planSplit(4)))
+    assertThat(check.listSplitObstacles(ShardMap.createInitial(1).planSplit(2), _ -> null))
+        .isEmpty();
+    assertThat(check.listSplitObstacles(ShardMap.createInitial(1).planSplit(4), _ -> null))
         .hasSize(Membership.PROVIDER_COUNT)
         .allMatch(obstacle -> obstacle.contains("would need 315 MiB"));
   }
