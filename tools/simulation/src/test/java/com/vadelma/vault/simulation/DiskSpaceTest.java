@@ -14,6 +14,7 @@ import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Checks, in virtual time, that a shard does not fill its providers' disks. */
@@ -38,6 +39,23 @@ class DiskSpaceTest {
     }
 
     assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
+  }
+
+  /** The six new nodes have 2.5 times the space that 4+2 needs, but little beyond three copies. */
+  @Test
+  void storesContinueWhileAnotherOperatorTakesOverWithAWiderLayout() {
+    createCluster(64, 3);
+    cluster.startNodes();
+    IntStream.range(0, 48).forEach(this::storeBatch);
+    int copyMib = Math.toIntExact(cluster.storageNodes.getFirst().getShareBytes() >> 20);
+    for (int index = 0; index < 6; index++) {
+      cluster.addStorageNode(0, "successor");
+      setCapacity(cluster.storageNodes.getLast(), (copyMib * 5 / 8) << 20);
+    }
+
+    cluster.drainNodes(node -> node.id() <= 3);
+
+    storeBatch(48);
   }
 
   @Test
@@ -214,6 +232,13 @@ class DiskSpaceTest {
   private static StorageSettings createSettings(int segmentBytes, int capacityBytes) {
     return new StorageSettings(
         segmentBytes, capacityBytes, 2L * segmentBytes, Duration.ofMinutes(10), 1 << 18, 8 << 20);
+  }
+
+  private void storeBatch(int index) {
+    cluster.events.runFor(MILLISECONDS.toNanos(100));
+    assertThat(new SimulatedClients(cluster, recorder, index + "-").storeAllRecords(TIMEOUT_NANOS))
+        .as("batch %d is stored", index)
+        .isTrue();
   }
 
   private List<SimulatedClients> loadUntilRefused() {

@@ -30,14 +30,10 @@ record ProviderSpace(LeaderContext context, StorageNodes nodes) {
   private double computeSpareRatio(int provider) {
     List<StorageNode> targets = listTargets(provider);
     double usedBytes = targets.stream().mapToDouble(StorageNode::getUsedBytes).sum();
-    double drainingBytes =
-        nodes.getNodes(provider).stream()
-            .filter(node -> node.isReachable() && node.getMember().draining())
-            .mapToDouble(StorageNode::getUsedBytes)
-            .sum();
+    double growth = estimateLayoutGrowth(provider);
     long maxSpareBytes =
         computeMaxSpareBytes(
-            targets, (usedBytes + drainingBytes) * estimateLayoutGrowth(provider) - usedBytes);
+            targets, usedBytes * (growth - 1) + estimateDrainedBytes(provider, targets, growth));
     var spaces = new LinkedHashMap<Membership.StorageMember, NodeSpace>();
     for (StorageNode node : targets) {
       long spareBytes = Math.min(node.getSpareBytes(), maxSpareBytes);
@@ -47,6 +43,28 @@ record ProviderSpace(LeaderContext context, StorageNodes nodes) {
           new NodeSpace((long) ((double) node.getUsedBytes() + addedBytes), spareBytes));
     }
     return NodeSpace.computeSpareRatio(spaces, nodes.getRedundancy(provider));
+  }
+
+  /**
+   * Returns the bytes that the draining nodes' shares will take at {@code targets}. Peers copy an
+   * extent in its present layout, whereas other targets receive it in the layout of new extents.
+   */
+  private double estimateDrainedBytes(int provider, List<StorageNode> targets, double growth) {
+    List<StorageNode> sources =
+        nodes.getNodes(provider).stream().filter(node -> node.getMember().draining()).toList();
+    List<Membership.StorageMember> members = sources.stream().map(StorageNode::getMember).toList();
+    boolean hasPeer =
+        targets.stream().anyMatch(node -> members.stream().anyMatch(node.getMember()::isPeerOf));
+    double factor =
+        hasPeer
+            ? growth
+            : getExpansion(nodes.getRedundancy(provider))
+                / getExpansion(Redundancy.forStripes(members));
+    return factor
+        * sources.stream()
+            .filter(StorageNode::isReachable)
+            .mapToDouble(StorageNode::getUsedBytes)
+            .sum();
   }
 
   /**
