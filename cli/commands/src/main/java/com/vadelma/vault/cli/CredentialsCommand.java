@@ -96,7 +96,7 @@ final class CredentialsCommand {
         "Print a new token with all rights, and revoke the old one of that name.",
         "It needs no token. Run it on the machine of a running gateway."
       })
-  void resetAdmin(
+  int resetAdmin(
       @Parameters(paramLabel = "BUNDLE", description = "That gateway's bundle directory.")
           Path bundle,
       @Option(
@@ -106,8 +106,17 @@ final class CredentialsCommand {
               description = "The credential's name (default: admin).")
           String name)
       throws IOException, InterruptedException {
-    StandardStreams.printLine(AdminReset.requestReset(GatewayConfig.load(bundle), name));
+    AdminReset.Result result = AdminReset.requestReset(GatewayConfig.load(bundle), name);
+    StandardStreams.printLine(result.token());
     StandardStreams.syncStandardOutput();
+    if (result.isConfirmed()) {
+      return ExitCode.OK;
+    }
+    System.err.println(
+        "vadelma: the new token works, but too few gateways or providers confirmed the change, so"
+            + " a recovery could restore the old one; repeat the command when 'vadelma status'"
+            + " reaches them");
+    return ExitCode.OUTCOME_UNKNOWN;
   }
 
   /** Revokes a credential whose only token is lost, and returns the result and the next step. */

@@ -67,6 +67,9 @@ final class MembershipCommand {
       }
       if (MembershipChange.planStep(current, target).isPresent()) {
         checkTarget(observer, target, waitOption.getTimeout());
+      } else {
+        // Changes nothing, and fails while an earlier run's last step has no backup.
+        putMembership(observer, current, waitOption.getTimeout());
       }
       return applySteps(deployment, observer, current, target, waitOption.getTimeout());
     }

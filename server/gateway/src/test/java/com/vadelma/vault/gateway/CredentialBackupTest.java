@@ -2,15 +2,18 @@ package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.gateway.access.AdminReset;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentBackupUpdater;
 import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class CredentialBackupTest extends FakeClusterTestBase {
@@ -40,5 +43,55 @@ class CredentialBackupTest extends FakeClusterTestBase {
         DocumentBackupUpdater.startForCredentials(cluster.getFrontEnd(0).getDocuments(), backup)) {
       assertThat(puts.tryAcquire(2, 20, TimeUnit.SECONDS)).isTrue();
     }
+  }
+
+  @Test
+  void repeatedRevocationIsUnknownUntilTheProvidersHoldIt() throws Exception {
+    var isReachable = new AtomicBoolean();
+    try (var _ = startBackup(isReachable)) {
+      issueToken("{'name': 'repeated', 'rights': ['READ']}");
+      var revocation = cluster.createRequest(1, "/v1/admin/credentials/repeated").DELETE();
+      assertProblem(cluster.send(revocation), 504, "outcome_unknown");
+
+      assertProblem(cluster.send(revocation), 504, "outcome_unknown");
+
+      isReachable.set(true);
+      assertThat(cluster.send(revocation).statusCode()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void adminResetIsUnconfirmedUntilTheProvidersHoldIt() throws Exception {
+    var isReachable = new AtomicBoolean();
+    FrontEnd frontEnd = cluster.getFrontEnd(1);
+    var config = cluster.getConfig(1);
+    Files.createDirectories(config.dataDirectory());
+    issueToken("{'name': 'operator', 'rights': ['ADMIN']}");
+    try (var _ = startBackup(isReachable);
+        var _ =
+            new AdminReset(
+                config, frontEnd.getDocuments().getCredentials(), frontEnd.getAuditLog())) {
+      assertThat(AdminReset.requestReset(config, "operator").isConfirmed()).isFalse();
+
+      isReachable.set(true);
+      assertThat(AdminReset.requestReset(config, "operator").isConfirmed()).isTrue();
+    }
+  }
+
+  /** Backs up the changes that gateway 1 makes. A listing fails unless {@code isReachable}. */
+  private DocumentBackupUpdater<?> startBackup(AtomicBoolean isReachable) throws Exception {
+    StorageTransport transport =
+        (_, request, _, callback) ->
+            callback.accept(
+                request instanceof Request.ListExtents && isReachable.get()
+                    ? new Response.Extents(null, List.of())
+                    : new Response.Done(null));
+    return DocumentBackupUpdater.startForCredentials(
+        cluster.getFrontEnd(1).getDocuments(),
+        new DocumentBackup<>(
+            DocumentType.CREDENTIALS,
+            cluster.readKeyring(1),
+            cluster.getConfig(1).shardSettings(),
+            transport));
   }
 }

@@ -39,6 +39,13 @@ public final class AdminReset implements AutoCloseable {
   /** The deadline keeps the request of a killed command from taking effect at a later start. */
   private record Request(int formatVersion, String name, String tokenSha256, long deadlineMillis) {}
 
+  /**
+   * A reset that is in effect at the gateway.
+   *
+   * @param isConfirmed false if too few gateways or providers may hold it
+   */
+  public record Result(String token, boolean isConfirmed) {}
+
   private final Path file;
   private final ReplicatedDocument<Credentials> document;
   private final AuditLog auditLog;
@@ -53,10 +60,8 @@ public final class AdminReset implements AutoCloseable {
     thread = Thread.ofVirtual().name("admin-reset").start(this::pollUntilClosed);
   }
 
-  /**
-   * Has the running gateway of {@code config} create or replace {@code name}; returns the token.
-   */
-  public static String requestReset(GatewayConfig config, String name)
+  /** Has the running gateway of {@code config} create or replace {@code name}. */
+  public static Result requestReset(GatewayConfig config, String name)
       throws IOException, InterruptedException {
     if (!NodeIdentity.NAME_PATTERN.matcher(name).matches()) {
       throw new ConfigException("the name must be 1 to 63 lowercase letters, digits and hyphens");
@@ -82,13 +87,15 @@ public final class AdminReset implements AutoCloseable {
     while (Files.exists(file) && System.currentTimeMillis() < request.deadlineMillis()) {
       Thread.sleep(POLL_INTERVAL);
     }
-    if (Files.deleteIfExists(file)
-        || !Credentials.read(config.credentialsFile()).credentials().contains(expected)) {
+    // From the deadline on, the gateway also deletes a request that it has not completed.
+    boolean isConfirmed =
+        !Files.deleteIfExists(file) && System.currentTimeMillis() < request.deadlineMillis();
+    if (!Credentials.read(config.credentialsFile()).credentials().contains(expected)) {
       throw new IOException(
           "gateway %s did not confirm the reset within %d s; check that it and a majority of the gateways run, and repeat the command"
               .formatted(config.name(), TIMEOUT.toSeconds()));
     }
-    return token;
+    return new Result(token, isConfirmed);
   }
 
   private void pollUntilClosed() {
@@ -117,13 +124,15 @@ public final class AdminReset implements AutoCloseable {
     try {
       document.updateValue(
           current ->
-              new Credentials(
-                  current.version() + 1,
-                  Stream.concat(
-                          current.credentials().stream()
-                              .filter(each -> !each.name().equals(admin.name())),
-                          Stream.of(admin))
-                      .toList()));
+              current.credentials().contains(admin)
+                  ? current
+                  : new Credentials(
+                      current.version() + 1,
+                      Stream.concat(
+                              current.credentials().stream()
+                                  .filter(each -> !each.name().equals(admin.name())),
+                              Stream.of(admin))
+                          .toList()));
       status = HttpURLConnection.HTTP_CREATED;
     } finally {
       var actor = new Actor(admin.name(), Caller.computeCredentialId(admin), "local", "");

@@ -3,13 +3,10 @@ package com.vadelma.vault.gateway.documents;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.gateway.http.Problem;
-import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.routing.ShardMap;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
 
 /**
  * Keeps a {@link DocumentBackup} current. The gateway that makes a change backs it up before it
@@ -46,17 +43,12 @@ public final class DocumentBackupUpdater<T> implements AutoCloseable {
             .start(this::checkCopiesUntilClosed);
   }
 
-  /**
-   * Starts to back up the credentials. A revocation fails if it reached too few providers. An added
-   * credential never fails, because the caller would not get its token.
-   */
+  /** Starts to back up the credentials. A change fails if it reached too few providers. */
   public static DocumentBackupUpdater<Credentials> startForCredentials(
       ClusterDocuments documents, DocumentBackup<Credentials> backup) {
     var updater =
         new DocumentBackupUpdater<>(documents.getCredentials(), documents.getMembership(), backup);
-    updater.backUpChanges(
-        (previous, next) -> !next.credentials().containsAll(previous.credentials()),
-        "The token is revoked, but a recovery could restore it");
+    updater.backUpChanges("The token is revoked, but a recovery could restore it");
     return updater;
   }
 
@@ -65,8 +57,7 @@ public final class DocumentBackupUpdater<T> implements AutoCloseable {
       ClusterDocuments documents, DocumentBackup<Membership> backup) {
     var updater =
         new DocumentBackupUpdater<>(documents.getMembership(), documents.getMembership(), backup);
-    updater.backUpChanges(
-        (_, _) -> true, "The membership is changed, but a recovery could miss that");
+    updater.backUpChanges("The membership is changed, but a recovery could miss that");
     return updater;
   }
 
@@ -75,21 +66,17 @@ public final class DocumentBackupUpdater<T> implements AutoCloseable {
       ClusterDocuments documents, DocumentBackup<ShardMap> backup) {
     var updater =
         new DocumentBackupUpdater<>(documents.getShardMap(), documents.getMembership(), backup);
-    updater.backUpChanges(
-        (_, _) -> true, "The shard map is changed, but a recovery could miss that");
+    updater.backUpChanges("The shard map is changed, but a recovery could miss that");
     return updater;
   }
 
-  private void backUpChanges(BiPredicate<T, T> requiresBackup, String risk) {
+  /** Also checks an update that changes nothing, because it may repeat one whose backup failed. */
+  private void backUpChanges(String risk) {
     document.addProposerListener(
         (previous, next) -> {
-          if (writeValue(next) < DocumentBackup.MIN_PROVIDER_COUNT
-              && requiresBackup.test(previous, next)) {
-            throw new ProblemException(
-                Problem.OUTCOME_UNKNOWN,
-                risk
-                    + " until two providers are reachable. Restore the providers, or save a"
-                    + " gateway's bundle again.");
+          if ((!next.equals(previous) || document.getVersion() != INITIAL_VERSION)
+              && writeValue(next) < DocumentBackup.MIN_PROVIDER_COUNT) {
+            throw new BackupFailedException(risk);
           }
         });
   }

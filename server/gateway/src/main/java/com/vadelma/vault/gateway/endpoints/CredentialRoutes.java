@@ -8,6 +8,7 @@ import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
+import com.vadelma.vault.gateway.documents.BackupFailedException;
 import com.vadelma.vault.gateway.documents.ReplicatedDocument;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
@@ -23,6 +24,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +120,7 @@ public final class CredentialRoutes {
           "The first credential with expires_at or the export right needs every gateway to answer"
               + " with release 0.3.0 or later. Start or upgrade them.");
     }
-    document.updateValue(
+    commitIssue(
         current -> {
           checkCallerExists(current, request);
           if (current.credentials().contains(credential)) {
@@ -147,6 +150,15 @@ public final class CredentialRoutes {
         credential.name(),
         Caller.computeCredentialId(credential));
     return Reply.ofJson(201, new IssuedToken(credential.name(), token));
+  }
+
+  /** Succeeds without a backup too, because the caller would otherwise not get its token. */
+  private void commitIssue(UnaryOperator<Credentials> change) throws InterruptedException {
+    try {
+      document.updateValue(change);
+    } catch (BackupFailedException _) {
+      LOG.warn("Too few providers hold the new credential, so a recovery could lose it");
+    }
   }
 
   /** Throws {@link ProblemException} if the result would exceed {@link #MAX_DOCUMENT_BYTES}. */
@@ -245,6 +257,7 @@ public final class CredentialRoutes {
   }
 
   private Reply revokeCredential(Route.Request request) throws InterruptedException {
+    var isAbsent = new AtomicBoolean();
     document.updateValue(
         current -> {
           checkCallerExists(current, request);
@@ -253,8 +266,9 @@ public final class CredentialRoutes {
                   .filter(each -> !each.name().equals(request.argument()))
                   .toList();
           if (remaining.size() == current.credentials().size()) {
-            throw new ProblemException(
-                Problem.UNKNOWN_PATH, "No credential has this name. List them to check it.");
+            // Clients take 404 for the success of an earlier attempt, so it needs the backup too.
+            isAbsent.set(true);
+            return current;
           }
           checkCredentialId(current, request);
           if (remaining.stream()
@@ -267,6 +281,10 @@ public final class CredentialRoutes {
           }
           return new Credentials(current.version() + 1, remaining);
         });
+    if (isAbsent.get()) {
+      throw new ProblemException(
+          Problem.UNKNOWN_PATH, "No credential has this name. List them to check it.");
+    }
     LOG.info("{} revoked credential {}", request.requireCaller().getName(), request.argument());
     return Reply.NO_CONTENT;
   }

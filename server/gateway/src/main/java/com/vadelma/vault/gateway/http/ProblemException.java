@@ -1,7 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 /** Ends a request with an error response. It has no stack trace, so refusals stay cheap. */
-public final class ProblemException extends RuntimeException {
+public class ProblemException extends RuntimeException {
   private final transient Reply reply;
 
   public ProblemException(Problem problem) {
