@@ -196,6 +196,9 @@ final class RetryingCall {
     boolean isAbsent = status == 404 && request.isReadOnly() && response.isFromShard();
     if (status / 100 == 2 || status == 304 || isAbsent) {
       result.complete(response);
+    } else if (status == 412 && outcomeUnknown && request.path().startsWith("/v1/admin/")) {
+      // No idempotency key makes this the result of the earlier attempt.
+      failCall(status, response.describeProblem());
     } else if (status == 412) {
       result.completeExceptionally(new PreconditionFailedException(response.describeProblem()));
     } else {

@@ -1,6 +1,7 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.OutcomeUnknownException;
 import com.vadelma.vault.client.PreconditionFailedException;
 import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.client.VaultClient;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * Issues and revokes credentials with requests that are tied to a listing, so that a repeated or
@@ -46,7 +48,8 @@ final class CredentialChanges {
     ApiRequest request =
         ApiRequest.of("POST", CredentialsCommand.PATH).withBody(Json.toBytes(grant));
     while (true) {
-      Long version = fetchListing().version();
+      Listing listing = fetchListing();
+      Long version = listing.version();
       try {
         ApiRequest attempt =
             version == null
@@ -55,8 +58,39 @@ final class CredentialChanges {
         return Json.fromBytes(client.call(attempt).getBody(), IssuedToken.class).token();
       } catch (PreconditionFailedException e) {
         waitForNewerListing(e);
+      } catch (OutcomeUnknownException e) {
+        if (e.getStatus() != 412) {
+          throw e;
+        }
+        if (mayHaveBeenIssuedSince(listing, grant.name())) {
+          throw e.withContext("it may have been issued and then revoked by another administrator");
+        }
       }
     }
+  }
+
+  /**
+   * Returns false only if each version since {@code earlier} is a visible change of another name.
+   */
+  private boolean mayHaveBeenIssuedSince(Listing earlier, String name) {
+    Listing current;
+    try {
+      current = fetchListing();
+    } catch (RefusedException _) {
+      return true;
+    }
+    long changeCount =
+        Stream.concat(
+                current.credentials().stream()
+                    .filter(each -> !earlier.credentials().contains(each)),
+                earlier.credentials().stream()
+                    .filter(each -> !current.credentials().contains(each)))
+            .filter(each -> !each.name().equals(name))
+            .count();
+    return changeCount == 0
+        || earlier.version() == null
+        || current.version() == null
+        || current.version() - earlier.version() != changeCount;
   }
 
   private static String generateSeed(long version) {

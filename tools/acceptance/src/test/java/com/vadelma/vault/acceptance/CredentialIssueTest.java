@@ -31,6 +31,9 @@ import org.junit.jupiter.api.io.TempDir;
 class CredentialIssueTest {
   private final AtomicInteger attemptCount = new AtomicInteger();
 
+  /** Makes {@link #runWithLostReply} lose the request, and not only its reply. */
+  private volatile boolean dropsFirstChange;
+
   /** Answers like a gateway of 0.3.0 whose first attempt took effect without a result. */
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
@@ -118,6 +121,31 @@ class CredentialIssueTest {
   }
 
   @Test
+  void issueWhoseReplyIsLostDoesNotUndoARevocation(TestCluster cluster, @TempDir Path directory)
+      throws Exception {
+    Runnable revocation =
+        () -> cluster.client.call(ApiRequest.of("DELETE", "/v1/admin/credentials/withdrawn"));
+
+    CommandResult result =
+        runWithLostReply(cluster, directory, revocation, "issue", "withdrawn", "--rights", "read");
+
+    assertThat(cluster.runCli("credentials", "list").getText()).doesNotContain("withdrawn");
+    assertThat(result.assertExitCode(6).errorText()).contains("issued and then revoked");
+  }
+
+  @Test
+  void issueThatWasLostBeforeAnotherChangeIsRepeated(TestCluster cluster, @TempDir Path directory)
+      throws Exception {
+    byte[] grant = "{\"name\":\"concurrent\",\"rights\":[\"READ\"]}".getBytes(UTF_8);
+    Runnable issue =
+        () -> cluster.client.call(ApiRequest.of("POST", "/v1/admin/credentials").withBody(grant));
+    dropsFirstChange = true;
+
+    runWithLostReply(cluster, directory, issue, "issue", "lost-request", "--rights", "read")
+        .assertSuccess();
+  }
+
+  @Test
   void revocationWhoseReplyIsLostSucceeds(TestCluster cluster, @TempDir Path directory)
       throws Exception {
     cluster.runCli("credentials", "issue", "revoked-twice", "--rights", "read").assertSuccess();
@@ -150,6 +178,12 @@ class CredentialIssueTest {
             cluster,
             exchange -> {
               try (exchange) {
+                if (dropsFirstChange
+                    && !exchange.getRequestMethod().equals("GET")
+                    && attemptCount.incrementAndGet() == 1) {
+                  onLoss.run();
+                  return;
+                }
                 ApiResponse response = cluster.client.send(0, readRequest(exchange));
                 if (!exchange.getRequestMethod().equals("GET")
                     && response.getStatus() < 300
