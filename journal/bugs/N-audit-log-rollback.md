@@ -16,8 +16,12 @@ The older log is a valid chain that ends with a stop. Nothing in the files tells
 
 Each gateway sends the number and MAC of its run's first block to all gateways, which keep them in `audit-starts.json`. A search collects them,
 and reports an error for a run in its time range whose block is not in the log. It warns of a gateway that did not answer, such as one of 0.3.0.
-Requests do not wait for that message, which is repeated every 200 ms: a run that ends before any other gateway has it stays unknown, as do
-runs of 0.3.0 and a rollback of all gateways at once. `audit verify` still needs `--head`.
+A started gateway neither serves nor leads until another has answered that message. Runs of 0.3.0 stay unknown. `audit verify` still needs `--head`.
+
+A rollback of all gateways loses all copies of the starts. If it loses writes, the cluster serves only after `vadelma recover`, which leaves a marker among
+the starts. A search that reaches back before it warns, so `restore` sees a gap. Open: a rollback of all gateways that needs no recovery hides the reads of the lost runs.
+
+The runs of a log that a new audit disk replaced count as archived files: a warning, or an error if `--from` or `--to` reaches into them.
 
 The first fix sent each start only once, so each replaced data disk removed one copy for good, and the error vanished with the last. A model that wrote
 none of the code found that by replacing disks. Each run of a gateway now also copies all starts from every other gateway, and repeats that call until it
@@ -29,11 +33,14 @@ succeeds. `status` does not wait for the copy.
 which equal those of a gateway that was stopped for that time. It now also passes the starts.
 `AuditRollbackTest` ends by deleting the start files of the two other gateways, one at a time.
 
+`AuditStartTest` covers the wait, the recovery and a new disk. Its `rollbackOfAllGatewaysWithoutARecoveryIsAGap` is expected to fail.
+
 ## Cost
 
 One small synced file write at each gateway for each start of any, and one call between each pair of gateways for a search.
-A starting gateway makes one more call to each gateway.
+A starting gateway makes one more call to each gateway, and serves up to 50 ms later. After a recovery, a `restore` of earlier writes needs `--accept-audit-gaps`.
 
 ## Attempts that failed
 
 Reporting every pause between a stop and a start was ruled out on paper: each rolling restart would be a gap.
+A backup of the starts at the providers would close the open part. It was not built.

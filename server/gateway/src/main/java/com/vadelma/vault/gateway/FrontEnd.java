@@ -159,17 +159,17 @@ final class FrontEnd {
         () -> readiness.listNetworkFaults().size());
     var routes = new ArrayList<>(status.getRoutes());
     routes.add(metrics.getRoute());
-    routes.add(
-        resources
-            .add(
-                new AuditRoutes(
-                    auditLog,
-                    config.dataDirectory(),
-                    documents.getMembership(),
-                    tls.getRevocations()::getList,
-                    routerList.getFirst(),
-                    callHandlers))
-            .getRoute());
+    var auditRoutes =
+        resources.add(
+            new AuditRoutes(
+                auditLog,
+                config.dataDirectory(),
+                documents.getMembership(),
+                tls.getRevocations()::getList,
+                routerList.getFirst(),
+                callHandlers));
+    routes.add(auditRoutes.getRoute());
+    documents.setStartCondition(auditRoutes::isStartAnnounced);
     routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
     routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());
     routes.addAll(new KeyRoutes(documents, routerList.getFirst()).getRoutes());

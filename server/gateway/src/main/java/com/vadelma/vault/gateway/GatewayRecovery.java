@@ -13,6 +13,7 @@ import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.audit.AuditStartExchange;
 import com.vadelma.vault.gateway.documents.BundleFiles;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentType;
@@ -92,6 +93,7 @@ public final class GatewayRecovery {
           throw e;
         }
       }
+      configs.forEach(config -> AuditStartExchange.recordRecovery(config.dataDirectory()));
       for (MemberSeed seed : seeds) {
         RestoredShard restored = seed.restored();
         GroupSeeder.seedMember(

@@ -90,13 +90,15 @@ public final class AuditLog implements AutoCloseable {
   }
 
   /** Describes the runs among {@code starts} that overlap {@code query} and are not in the log. */
-  List<String> describeMissingRuns(Collection<AuditStart> starts, AuditQuery query)
+  List<String> describeMissingRuns(
+      Collection<AuditStart> starts, AuditQuery query, Consumer<String> warningConsumer)
       throws IOException {
     return AuditStart.describeMissingRuns(
         directory,
         new AuditChain(keyring, gatewayName),
         starts,
-        new AuditFilter(query, new RecordLocator(keyring)));
+        new AuditFilter(query, new RecordLocator(keyring)),
+        warningConsumer);
   }
 
   static String formatHead(AuditChain.Head head) {

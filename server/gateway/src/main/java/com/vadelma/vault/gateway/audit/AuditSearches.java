@@ -104,7 +104,9 @@ public final class AuditSearches {
 
     private void reportMissingRuns(AuditQuery query, AuditReader.Report report) throws IOException {
       AuditStartExchange.KnownStarts known = startExchange.collectStarts();
-      report.errors().addAll(log.describeMissingRuns(known.starts(), query));
+      report
+          .errors()
+          .addAll(log.describeMissingRuns(known.starts(), query, report.warnings()::add));
       if (!known.silentGateways().isEmpty()) {
         report
             .warnings()

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The first block that one run of a gateway wrote. It begins a file. A log that has returned to an
@@ -16,17 +17,38 @@ import java.util.List;
  * @param head the log's head after the block, in the form of {@link AuditLog#describeHead}
  */
 public record AuditStart(String gateway, long blockNumber, String head, long timeMillis) {
+  /** The {@code gateway} of an entry that marks a recovery of the cluster. No gateway has it. */
+  static final String RECOVERY_NAME = "";
+
   /**
    * Describes the runs in the time range of {@code filter} that the log in {@code directory} lacks.
+   *
+   * @param warningConsumer gets the gaps that a recovery or a new audit disk explains
    */
   static List<String> describeMissingRuns(
-      Path directory, AuditChain chain, Collection<AuditStart> starts, AuditFilter filter)
+      Path directory,
+      AuditChain chain,
+      Collection<AuditStart> starts,
+      AuditFilter filter,
+      Consumer<String> warningConsumer)
       throws IOException {
     List<Path> files = AuditFiles.listFiles(directory);
     // The reader reports the range of archived files.
     long firstNumber = files.isEmpty() ? 0 : AuditFiles.getFirstBlockNumber(files.getFirst());
     List<AuditStart> sortedStarts =
-        starts.stream().sorted(Comparator.comparingLong(AuditStart::timeMillis)).toList();
+        starts.stream()
+            .filter(start -> !start.gateway.equals(RECOVERY_NAME))
+            .sorted(Comparator.comparingLong(AuditStart::timeMillis))
+            .toList();
+    describeRecoveries(starts, filter).forEach(warningConsumer);
+    long creationMillis =
+        sortedStarts.stream()
+            .filter(start -> start.blockNumber == 0)
+            .mapToLong(AuditStart::timeMillis)
+            .max()
+            .orElse(0);
+    // As for archived files, a search of all time gets only a warning for the runs of an older log.
+    boolean allowsOlderLog = filter.fromMillis <= 0 && filter.toMillis > creationMillis;
     var errors = new ArrayList<String>();
     for (int index = 0; index < sortedStarts.size(); index++) {
       AuditStart start = sortedStarts.get(index);
@@ -36,12 +58,32 @@ public record AuditStart(String gateway, long blockNumber, String head, long tim
           && endMillis >= filter.fromMillis
           && start.blockNumber >= firstNumber
           && !start.isInLog(directory, chain)) {
-        errors.add(
+        String gap =
             "the log lacks the run that started at %s with block %d; it was rolled back or replaced, so search a later copy with 'vadelma audit list'"
-                .formatted(Instant.ofEpochMilli(start.timeMillis), start.blockNumber));
+                .formatted(Instant.ofEpochMilli(start.timeMillis), start.blockNumber);
+        if (allowsOlderLog && start.timeMillis < creationMillis) {
+          warningConsumer.accept(gap);
+        } else {
+          errors.add(gap);
+        }
       }
     }
     return errors;
+  }
+
+  /** A recovery follows the loss of all data directories, and so of the starts that they held. */
+  private static List<String> describeRecoveries(
+      Collection<AuditStart> starts, AuditFilter filter) {
+    return starts.stream()
+        .filter(
+            start -> start.gateway.equals(RECOVERY_NAME) && start.timeMillis >= filter.fromMillis)
+        .max(Comparator.comparingLong(AuditStart::timeMillis))
+        .map(
+            recovery ->
+                "the cluster was recovered at %s; if this log is from an old or new disk too, it lacks events before that"
+                    .formatted(Instant.ofEpochMilli(recovery.timeMillis)))
+        .stream()
+        .toList();
   }
 
   private boolean isInLog(Path directory, AuditChain chain) throws IOException {

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.audit;
 
 import com.vadelma.vault.common.EventLoopScheduler;
+import com.vadelma.vault.gateway.routing.CallFailedException;
 import com.vadelma.vault.network.PeriodicTasks;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ import java.util.function.Supplier;
 public final class AuditStartExchange implements AutoCloseable {
   private static final int RETRY_INTERVAL_MILLIS = 200;
 
+  /** Shorter, because a started gateway serves only after its announcement. */
+  private static final int ANNOUNCEMENT_INTERVAL_MILLIS = 50;
+
   /** Starts that the called gateway holds. */
   public record Response(List<AuditStart> starts) {}
 
@@ -47,6 +51,8 @@ public final class AuditStartExchange implements AutoCloseable {
 
   /** Confined to {@link #executor}. */
   private final Map<String, CompletableFuture<Void>> lastFetches = new HashMap<>();
+
+  private volatile boolean hasPeerAnswered;
 
   /**
    * At the named gateway, {@code sender} runs {@link #recordStart} and {@code fetcher} runs {@link
@@ -71,9 +77,30 @@ public final class AuditStartExchange implements AutoCloseable {
    */
   public void startAnnouncements() {
     PeriodicTasks.scheduleRepeating(
-        executor, RETRY_INTERVAL_MILLIS, this::announceStart, EventLoopScheduler::haltProcess);
+        executor,
+        ANNOUNCEMENT_INTERVAL_MILLIS,
+        this::announceStart,
+        EventLoopScheduler::haltProcess);
     PeriodicTasks.scheduleRepeating(
         executor, RETRY_INTERVAL_MILLIS, this::copyStarts, EventLoopScheduler::haltProcess);
+  }
+
+  /**
+   * Returns false until another gateway has this run's start, without which a rollback could hide
+   * the run. Returns true if {@code voters} has no other gateway, or if the log is unwritable and
+   * so admits no request.
+   */
+  public boolean isStartAnnounced(Supplier<List<String>> voters) {
+    AuditStart start = log.getStart();
+    return hasPeerAnswered
+        || start == null
+        || voters.get().stream().allMatch(start.gateway()::equals);
+  }
+
+  /** Makes searches warn of a recovery at this time. The gateway must be stopped. */
+  public static void recordRecovery(Path dataDirectory) {
+    new AuditStartFile(dataDirectory)
+        .addStart(new AuditStart(AuditStart.RECOVERY_NAME, 0, "", System.currentTimeMillis()));
   }
 
   /** Returns all recorded starts of the gateway of {@code start}. */
@@ -104,7 +131,20 @@ public final class AuditStartExchange implements AutoCloseable {
     for (String gateway : gateways.get()) {
       CompletableFuture<Response> call = lastCalls.get(gateway);
       if (call == null || call.isCompletedExceptionally()) {
-        lastCalls.put(gateway, sender.apply(gateway, start));
+        lastCalls.put(
+            gateway,
+            sender
+                .apply(gateway, start)
+                .whenComplete(
+                    (_, failure) -> {
+                      // Releases before 0.4.0 fail the call, and must not keep this one from
+                      // serving.
+                      if (!gateway.equals(start.gateway())
+                          && (failure == null
+                              || failure.getCause() instanceof CallFailedException)) {
+                        hasPeerAnswered = true;
+                      }
+                    }));
       }
     }
   }

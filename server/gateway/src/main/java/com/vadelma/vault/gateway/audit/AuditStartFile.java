@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,10 +40,12 @@ final class AuditStartFile {
     }
   }
 
-  /** Records {@code start}, and returns all starts of its gateway. */
+  /** Records {@code start}, and returns all starts of its gateway and all recoveries. */
   synchronized List<AuditStart> addStart(AuditStart start) {
     addStarts(List.of(start));
-    return listStarts(start.gateway());
+    return Stream.of(start.gateway(), AuditStart.RECOVERY_NAME)
+        .flatMap(name -> listStarts(name).stream())
+        .toList();
   }
 
   /** Records {@code newStarts}, and keeps the latest starts of each gateway. */

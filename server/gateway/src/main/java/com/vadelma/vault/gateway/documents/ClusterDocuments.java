@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,6 +86,7 @@ public final class ClusterDocuments implements AutoCloseable {
 
   private final DatabaseRegistry databaseRegistry;
   private volatile @Nullable PeerCaller caller;
+  private volatile BooleanSupplier startCondition = () -> true;
 
   /** Reads the documents from the bundle and serves them to other gateways. */
   public ClusterDocuments(GatewayConfig config, CallHandlers handlers) throws IOException {
@@ -165,6 +167,11 @@ public final class ClusterDocuments implements AutoCloseable {
         this::getQuorum,
         peer -> pulls.hasPullSince(peer, System.nanoTime() - RECENT_PULL_NANOS),
         completionListener);
+  }
+
+  /** Adds a thread-safe condition to {@link #isCurrent}, and so to serving and leading. */
+  public void setStartCondition(BooleanSupplier condition) {
+    startCondition = condition;
   }
 
   public void startReplication(PeerCaller peerCaller) {
@@ -298,7 +305,7 @@ public final class ClusterDocuments implements AutoCloseable {
    * quorum of the catch-up allows for a restored bundle.
    */
   public boolean isCurrent() {
-    return catchUp.isDone() && pulls.isCurrent(System.nanoTime());
+    return catchUp.isDone() && pulls.isCurrent(System.nanoTime()) && startCondition.getAsBoolean();
   }
 
   private Membership getCommittedMembership() {

@@ -87,6 +87,11 @@ public final class AuditRoutes implements AutoCloseable {
     startExchange.close();
   }
 
+  /** Returns whether another gateway has recorded this run's start, or none can. */
+  public boolean isStartAnnounced() {
+    return startExchange.isStartAnnounced(() -> membership.get().listVoterNames());
+  }
+
   public Route getRoute() {
     return Route.ofAdmin("POST", "audit/search", AuditEvent.Action.SEARCH_AUDIT, this::searchLogs);
   }

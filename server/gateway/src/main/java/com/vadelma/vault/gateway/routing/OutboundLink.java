@@ -137,7 +137,7 @@ final class OutboundLink extends Link {
       requireRequest(calls.remove(number), number).complete(body);
     } else {
       requireRequest(calls.remove(number), number)
-          .completeExceptionally(createFailure("failed the call; see its log"));
+          .completeExceptionally(new CallFailedException(gateway));
     }
   }
 

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
@@ -128,6 +129,7 @@ class AuditGapTest {
         directory,
         new AuditChain(keyring, "g0"),
         starts,
-        new AuditFilter(query, new RecordLocator(keyring)));
+        new AuditFilter(query, new RecordLocator(keyring)),
+        warning -> fail(warning));
   }
 }
