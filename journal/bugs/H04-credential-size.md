@@ -33,5 +33,7 @@ None.
 
 On a starved machine, `CredentialSizeTest` got 504 for its revocation. Each call between gateways had 10 s, although one with 12 MB took up to 2.8 s
 in a run that was three times as fast. A call now gets 4 s more for each MB of its request, so a gateway with a hung disk delays the largest
-change for longer. The test delays its commit by 11 s, and fails without that. A promise has a small request and a large reply, and still has 10 s;
-it took up to 1.9 s in that run.
+change for longer. The test delays its commit by 11 s, and fails without that.
+
+A promise or a pull has a small request and a large reply. `CallTimeout` therefore also adds 4 s for each MB of large replies that arrive on the call's link,
+up to 32 MiB. `SlowLinkTest` loses a vote without that. A relay passes a reply on only when it has all of it, so its own slow link still has 10 s.

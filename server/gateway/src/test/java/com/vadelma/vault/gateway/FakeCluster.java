@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.deployment.Deployment;
@@ -24,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
@@ -106,6 +110,23 @@ final class FakeCluster implements AutoCloseable {
   void stopGateway(int gateway) {
     frontEnds[gateway] = null;
     resources[gateway].close();
+  }
+
+  /** Restarts {@code gateway} so that it connects to {@code port} in place of gateway 0. */
+  void redirectLink(int gateway, int port) throws IOException {
+    stopGateway(gateway);
+    Path file = getConfig(gateway).membershipFile();
+    Membership membership = MembershipFile.read(file);
+    var gateways = new ArrayList<>(membership.gateways());
+    GatewayMember leader = gateways.getFirst();
+    gateways.set(
+        0,
+        new GatewayMember(
+            leader.name(), leader.host(), leader.httpPort(), port, leader.raftPort(), false));
+    MembershipFile.writeDurably(
+        file, new Membership(membership.version(), gateways, membership.nodes()));
+    startGateway(gateway);
+    waitUntilReady();
   }
 
   FrontEnd getFrontEnd(int gateway) {

@@ -2,15 +2,10 @@ package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Membership.GatewayMember;
-import com.vadelma.vault.common.MembershipFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,24 +20,7 @@ class RelayTest extends FakeClusterTestBase {
   @BeforeAll
   void breakLink() throws IOException {
     closedPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    cluster.stopGateway(1);
-    Path file = cluster.getConfig(1).membershipFile();
-    Membership membership = MembershipFile.read(file);
-    var gateways = new ArrayList<>(membership.gateways());
-    GatewayMember leader = gateways.getFirst();
-    gateways.set(
-        0,
-        new GatewayMember(
-            leader.name(),
-            leader.host(),
-            leader.httpPort(),
-            closedPort.getLocalPort(),
-            leader.raftPort(),
-            false));
-    MembershipFile.writeDurably(
-        file, new Membership(membership.version(), gateways, membership.nodes()));
-    cluster.startGateway(1);
-    cluster.waitUntilReady();
+    cluster.redirectLink(1, closedPort.getLocalPort());
   }
 
   @AfterAll

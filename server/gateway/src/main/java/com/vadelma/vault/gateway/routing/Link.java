@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,6 +109,7 @@ abstract class Link extends ByteToMessageDecoder {
   private @Nullable ByteBuf batch;
   private @Nullable PartialMessage partialMessage;
   private int receivedBytes;
+  private final AtomicLong receivedCallBytes = new AtomicLong();
   private final int idleHeartbeatIntervals;
   private long intervalCount;
   private int silentIntervals;
@@ -153,6 +155,11 @@ abstract class Link extends ByteToMessageDecoder {
 
   final boolean hasPartialMessage() {
     return partialMessage != null;
+  }
+
+  /** Returns the bytes of large calls or their responses that have arrived. Thread-safe. */
+  final long getReceivedCallBytes() {
+    return receivedCallBytes.get();
   }
 
   final boolean isOpen() {
@@ -332,6 +339,9 @@ abstract class Link extends ByteToMessageDecoder {
       chunk.readBytes(body, receivedBytes, length);
     }
     receivedBytes += length;
+    if (message.type() == FrameType.CALL) {
+      receivedCallBytes.addAndGet(length);
+    }
     if (receivedBytes == message.length()) {
       releasePartialMessage();
       handleMessage(

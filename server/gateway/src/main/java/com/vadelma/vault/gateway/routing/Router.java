@@ -43,10 +43,6 @@ public final class Router implements PeerCaller {
 
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int CALL_RETRY_INTERVAL_MILLIS = 100;
-  private static final int CALL_TIMEOUT_SECONDS = 10;
-
-  /** Extends the timeout of a large call, such as a change of the largest credentials. */
-  private static final int MIN_CALL_BYTES_PER_SECOND = 250_000;
 
   private final Scheduler loop;
   private final RoutingEnvironment environment;
@@ -110,11 +106,9 @@ public final class Router implements PeerCaller {
         : map.getChild(shard).parent();
   }
 
-  /** Returns whether a connected gateway runs a release before 0.4.0. */
+  /** Returns whether a member ran a release before 0.4.0 when it was last connected. */
   public boolean hasOlderPeer() {
-    return environment.membership().get().listGatewayNames().stream()
-        .map(peers::getDirectLink)
-        .anyMatch(link -> link != null && link.isPeerOlder());
+    return peers.hasOlderPeer();
   }
 
   /** Returns the known leaders by shard. Thread-safe. */
@@ -151,9 +145,14 @@ public final class Router implements PeerCaller {
   public <Q, R> CompletableFuture<R> callGateway(
       String gateway, PeerMethod<Q, R> method, Q request) {
     byte[] encoded = Json.toBytes(request);
-    return sendCall(gateway, method.name(), encoded, peers::findLink)
-        .orTimeout(
-            CALL_TIMEOUT_SECONDS + encoded.length / MIN_CALL_BYTES_PER_SECOND, TimeUnit.SECONDS)
+    var timeout = new CallTimeout(encoded.length);
+    return timeout
+        .limitResponse(
+            sendCall(
+                gateway,
+                method.name(),
+                encoded,
+                target -> timeout.observeLink(peers.findLink(target))))
         .thenApplyAsync(
             response -> Json.fromBytes(response, method.responseType()),
             Thread::startVirtualThread);

@@ -120,4 +120,19 @@ class LinkLivenessTest implements Scheduler {
     link.enableClockFrames();
     assertThat(link.isPeerOlder()).isFalse();
   }
+
+  @Test
+  void disconnectedPeerKeepsItsLastKnownRelease() {
+    var releases = new PeerReleases();
+    link.handleHeartbeat(Unpooled.copyInt(0));
+    releases.recordLink("g1", link);
+
+    channel.finishAndReleaseAll();
+    releases.recordLink("g1", link);
+    assertThat(releases.isOlder("g1")).isTrue();
+
+    link.enableClockFrames();
+    releases.recordLink("g1", link);
+    assertThat(releases.isOlder("g1")).isFalse();
+  }
 }
