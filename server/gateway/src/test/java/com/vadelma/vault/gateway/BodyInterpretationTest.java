@@ -110,6 +110,19 @@ class BodyInterpretationTest extends FakeClusterTestBase {
   }
 
   @Test
+  void rawBinaryThatHoldsABinaryResourceKeepsItsBytes() throws IOException {
+    String content = "{\"resourceType\":\"Binary\",\"id\":\"raw\",\"contentType\":\"image/png\"}";
+    var request = cluster.createRequest(0, "/fhir/Binary/raw");
+    cluster.send(
+        request.copy().header("Content-Type", "text/plain").PUT(BodyPublishers.ofString(content)));
+
+    var stored = parseJson(cluster.send(request));
+
+    assertThat(stored.path("contentType").asText()).isEqualTo("text/plain");
+    assertThat(stored.path("data").binaryValue()).asString().isEqualTo(content);
+  }
+
+  @Test
   void oversizedHttp2HeadersGetAProblem() throws IOException {
     try (var socket = new Http2Socket(cluster.openSocket(0), 65_535)) {
       // Repeats one field, so that the block fits into one frame.
@@ -131,6 +144,18 @@ class BodyInterpretationTest extends FakeClusterTestBase {
 
     assertThat(createPatient("female")).isNotEqualTo(firstPath);
     assertThat(cluster.send(cluster.createRequest(1, firstPath)).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void repeatedCreateWithAnotherTemporaryIdMakesOneResource() throws IOException {
+    var request = cluster.createRequest(1, "/fhir/Flag").header("Idempotency-Key", "temporary");
+    String flag = "{\"resourceType\":\"Flag\",\"id\":\"%s\"}";
+
+    var first = cluster.send(request.POST(BodyPublishers.ofString(flag.formatted("a"))));
+    var second = cluster.send(request.POST(BodyPublishers.ofString(flag.formatted("b"))));
+
+    assertThat(second.headers().firstValue("location"))
+        .hasValue(first.headers().firstValue("location").orElseThrow());
   }
 
   private String createPatient(String gender) throws IOException {

@@ -17,7 +17,7 @@ final class FhirBinary {
 
   private FhirBinary() {}
 
-  /** Returns whether a body of {@code contentType} that is not a resource is raw content. */
+  /** Returns whether a body of {@code contentType} is raw content, whatever it holds. */
   static boolean isContentType(@Nullable String contentType) {
     return contentType != null
         && !contentType.isEmpty()

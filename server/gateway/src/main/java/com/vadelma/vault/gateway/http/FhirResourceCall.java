@@ -93,18 +93,20 @@ final class FhirResourceCall extends RecordCall {
           exchange,
           this::encodeRecord,
           record ->
-              reserveIdempotencyKey(record, exchange, () -> createKeyedResource(body, exchange)));
+              reserveIdempotencyKey(
+                  record, exchange, () -> createKeyedResource(body, record, exchange)));
     } else {
       storeResource(body, exchange);
     }
   }
 
   /**
-   * Derives the id from the key and the body. A repetition thus makes no second record, and a key
-   * that is reused after its expiry does not give the id to another resource.
+   * Derives the id from the key and the reserved record, in which the client's own id is replaced.
+   * A repetition thus makes no second record, and a key that is reused after its expiry does not
+   * give the id to another resource.
    */
-  private void createKeyedResource(byte[] body, Exchange exchange) {
-    resourceId = deriveId(NO_ID, resourceId.getBytes(UTF_8), body);
+  private void createKeyedResource(byte[] body, byte[] reservedRecord, Exchange exchange) {
+    resourceId = deriveId(NO_ID, resourceId.getBytes(UTF_8), reservedRecord);
     if (tryUpdateId()) {
       storeResource(body, exchange);
     } else {
@@ -119,13 +121,10 @@ final class FhirResourceCall extends RecordCall {
 
   private byte[] encodeRecord(byte[] requestBody) {
     byte[] body = requestBody;
-    FhirResource resource = FhirResource.parseBody(body);
-    if (target.type().equals(FhirBinary.TYPE)
-        && (resource == null || !resource.getType().equals(FhirBinary.TYPE))
-        && FhirBinary.isContentType(head.contentType)) {
+    if (target.type().equals(FhirBinary.TYPE) && FhirBinary.isContentType(head.contentType)) {
       body = FhirBinary.encodeResource(resourceId, Objects.requireNonNull(head.contentType), body);
-      resource = FhirResource.parseBody(body);
     }
+    FhirResource resource = FhirResource.parseBody(body);
     if (resource == null) {
       throw new ProblemException(
           Problem.INVALID_ARGUMENT,
