@@ -23,17 +23,22 @@ Its 408, 429 and 503 become 504. A conditional one is recorded under a hash of t
 
 Open: a proxy that repeats over HTTP/1.1 and adds no header. Its copy is byte for byte a direct request, and a gateway without a quorum cannot learn
 of the first one. The only remedy is to answer no PUT or DELETE with 503, which would take the explicit refusal from every direct client.
-A token that is revoked between the two copies still gets 401.
+
+Also open: a copy of a write without a key or a condition applies again. It is byte for byte a new request that stores an earlier body again or deletes a recreated record,
+and refusing identical requests would block those for ten minutes. A copy whose token was revoked after the first gets 401. It equals a new request with that
+token, and answering those with 504 would hide every revocation and expiry from clients behind a proxy.
+
+The audit log and the metrics have the refusal itself, or 422 for an identical request. With 504 there, `restore` took the record for unrestorable.
 
 ## Test
 
 `WriteEncodingTest`, `ProxyRetryTest`, `RequestIdentityTest.postWithAMethodHeaderIsThatRequest`, `ExamplesTest`, `OpenApiTest.generatedClientsMustSendAnIdempotencyKey`.
-`RequestIdentityTest.plainPutThatAProxyRepeatsIsNotReportedAsRefused` shows the open part, and is expected to fail.
+`RequestIdentityTest.plainPutThatAProxyRepeatsIsNotReportedAsRefused` and two tests in `ProxyRetryTest` show the open parts, and are expected to fail.
 
 ## Cost
 
 Proxies must allow POST on record paths. During a rolling upgrade, a write to an old gateway can take two requests. Newly generated clients need the key as an argument.
-Behind a visible proxy, a plain PUT or DELETE gets 504 for refusals that were true too, also in metrics and the audit log. A conditional one takes the memory of an idempotency key, and cannot be sent again unchanged for about ten minutes.
+Behind a visible proxy, a plain PUT or DELETE gets 504 for refusals that were true too. A conditional one takes the memory of an idempotency key, and cannot be sent again unchanged for about ten minutes.
 
 ## Attempts that failed
 

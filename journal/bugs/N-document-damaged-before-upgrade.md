@@ -15,11 +15,12 @@ Gateways compared only versions.
 ## Fix
 
 Before it serves, a started gateway replaces its value if a majority has another one with the same version. Addresses are not compared, because
-a wrong one shows in `status`. Damage that raises the version number of such a file still looks like a change.
+a wrong one shows in `status`. Damage that raises the version number of such a file still looks like a change,
+and undoes what that gateway has missed, such as a revocation.
 
 ## Test
 
-`LateGatewayTest.documentThatWasDamagedWithoutAChecksumIsReplaced`.
+`LateGatewayTest.documentThatWasDamagedWithoutAChecksumIsReplaced`. `versionThatWasDamagedWithoutAChecksumIsNoChange` shows the open part, and is expected to fail.
 
 ## Cost
 
@@ -27,4 +28,5 @@ None.
 
 ## Attempts that failed
 
-None.
+Discarding a version that no other gateway has accepted was ruled out on paper. The same files result if the others were restored from older bundles, and
+that version then holds acknowledged revocations. A gateway of 0.3.0 also spreads the damaged file by itself when it restarts.

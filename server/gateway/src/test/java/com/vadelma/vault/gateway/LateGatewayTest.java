@@ -10,6 +10,7 @@ import com.vadelma.vault.common.Json;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.documents.RecoveredKeyMarker;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +87,29 @@ class LateGatewayTest extends FakeClusterTestBase {
 
     assertThat(getDocuments(2).getCredentials().get()).isEqualTo(expected);
     assertThat(Credentials.read(file)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedFailure(
+      issue = "N-document-damaged-before-upgrade",
+      message = "a revoked token's status")
+  void versionThatWasDamagedWithoutAChecksumIsNoChange() throws IOException {
+    String token = issueToken("{'name': 'outdated', 'rights': ['READ']}");
+    cluster.stopGateway(2);
+    var revocation = cluster.createRequest(0, "/v1/admin/credentials/outdated").DELETE();
+    assertThat(cluster.send(revocation).statusCode()).isEqualTo(204);
+    Path file = cluster.getConfig(2).credentialsFile();
+    ObjectNode oldFormat = Json.readFile(file, ObjectNode.class).put("format_version", 1);
+    oldFormat.remove(List.of("cluster_id", "sha256"));
+    Files.writeString(
+        file, oldFormat.put("version", oldFormat.get("version").asLong() + 4).toString());
+
+    cluster.startGateway(2);
+    cluster.waitUntilReady();
+
+    var fetch =
+        cluster.createRequest(2, "/v1/routing").setHeader("Authorization", "Bearer " + token);
+    assertThat(cluster.send(fetch).statusCode()).as("a revoked token's status").isEqualTo(401);
   }
 
   @Test

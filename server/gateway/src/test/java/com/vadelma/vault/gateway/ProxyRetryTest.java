@@ -3,9 +3,12 @@ package com.vadelma.vault.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,10 +17,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProxyRetryTest extends FakeClusterTestBase {
   /** Returns the status. {@code head} is the request line and any headers. */
   private int sendRequest(int gateway, String head, String body) throws IOException {
+    return sendRequest(gateway, head, body, cluster.clientConfig.getToken());
+  }
+
+  private int sendRequest(int gateway, String head, String body, String token) throws IOException {
     try (Socket socket = cluster.openSocket(gateway)) {
       String request =
           "%s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-              .formatted(head, cluster.clientConfig.getToken(), body.length(), body);
+              .formatted(head, token, body.length(), body);
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return Integer.parseInt(readHead(socket).substring(9, 12));
     }
@@ -55,5 +62,53 @@ class ProxyRetryTest extends FakeClusterTestBase {
     assertThat(cluster.send(cluster.createRequest(1, "/v1/records/created")).statusCode())
         .isEqualTo(404);
     assertThat(sendRequest(2, head + "\r\nIdempotency-Key: new", "first")).isEqualTo(201);
+  }
+
+  @Test
+  void refusalThatBecomes504IsAuditedAsTheRefusal() throws IOException {
+    String head = "PUT /v1/records/audited HTTP/1.0\r\nIf-None-Match: *";
+    assertThat(sendRequest(1, head, "first")).isEqualTo(201);
+    assertThat(sendRequest(2, head, "first")).isEqualTo(504);
+    cluster.store.outcomeEditor =
+        _ -> new Outcome.Refused(Outcome.RefusalCause.PROVIDER_UNAVAILABLE);
+    assertThat(sendRequest(2, head, "second")).isEqualTo(504);
+    cluster.store.outcomeEditor = _ -> new Outcome.Unknown();
+    assertThat(sendRequest(2, "PUT /v1/records/audited HTTP/1.0", "third")).isEqualTo(504);
+    cluster.stopGateway(2);
+
+    assertThat(readAuditLog(2))
+        .filteredOn(event -> event.id().equals("audited"))
+        .map(AuditEvent::status)
+        .isEqualTo(List.of(422, 503, 504));
+  }
+
+  /** The copy is byte for byte a new request that stores the first body again. */
+  @Test
+  @ExpectedFailure(issue = "L17", message = "the record after a copy of an older store")
+  void copyOfAnUnconditionalWriteHasNoEffect() throws IOException {
+    String head = "PUT /v1/records/copied HTTP/1.0";
+    assertThat(sendRequest(1, head, "first")).isEqualTo(201);
+    assertThat(cluster.send(cluster.createPut(0, "copied", BODY)).statusCode()).isEqualTo(200);
+
+    sendRequest(2, head, "first");
+
+    assertThat(cluster.send(cluster.createRequest(0, "/v1/records/copied")).body())
+        .as("the record after a copy of an older store")
+        .isEqualTo(BODY);
+  }
+
+  /** The copy is byte for byte a new request with a revoked token, which must get 401. */
+  @Test
+  @ExpectedFailure(issue = "L17", message = "the status of an applied store")
+  void copyWhoseTokenIsRevokedIsNotReportedAsRefused() throws IOException {
+    String token = issueToken("{'name':'proxied','rights':['WRITE']}");
+    String head = "PUT /v1/records/revoked HTTP/1.0";
+    assertThat(sendRequest(1, head, "first", token)).isEqualTo(201);
+    var revocation = cluster.createRequest(0, "/v1/admin/credentials/proxied").DELETE();
+    assertThat(cluster.send(revocation).statusCode()).isEqualTo(204);
+
+    assertThat(sendRequest(2, head, "first", token))
+        .as("the status of an applied store")
+        .isNotEqualTo(401);
   }
 }

@@ -6,6 +6,7 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -70,21 +71,14 @@ class DrainTest {
         upload.waitForContinue();
       }
 
-      var stopTask =
-          new FutureTask<>(
-              () -> {
-                cluster.nodes.stopNode("g0");
-                return null;
-              });
-      Thread.startVirtualThread(stopTask);
+      FutureTask<?> stopTask = startStop(cluster);
       try {
-        URI url = URI.create(cluster.getUrl(0, ""));
-        assertThat(Polling.waitUntil(TIMEOUT, () -> isConnectionRefused(url)))
-            .as("the drain closes the client port")
-            .isTrue();
         for (int index = 0; index < CHUNK_COUNT; index++) {
           Thread.sleep(CHUNK_INTERVAL);
           for (Upload upload : uploads) {
+            assertThat(upload.response)
+                .as("the %s response before chunk %d", upload.client.version(), index)
+                .isNotDone();
             upload.sendChunk(index);
           }
         }
@@ -94,6 +88,46 @@ class DrainTest {
       }
     }
     cluster.assertRecords(records);
+  }
+
+  /** The upload takes 20 s, at over twice the least rate that a gateway accepts. */
+  @Test
+  @ExpectedFailure(issue = "N-long-request-at-sigterm", message = "a slow store is answered")
+  void requestThatOutlastsTheDrainIsFinished(TestCluster cluster) throws Exception {
+    var records = TestCluster.generateRecords("drain-slow", 1, CHUNK_COUNT * (16 << 10), 1);
+    try (var upload = new Upload(cluster, "drain-slow/0", records, Version.HTTP_1_1)) {
+      upload.sendHead();
+      upload.waitForContinue();
+      FutureTask<?> stopTask = startStop(cluster);
+      try {
+        for (int index = 0; index < CHUNK_COUNT && !upload.response.isDone(); index++) {
+          upload.sendChunk(index);
+          Thread.sleep(CHUNK_INTERVAL.multipliedBy(4));
+        }
+        assertThat(
+                upload.response.handle((reply, _) -> reply == null ? 0 : reply.statusCode()).join())
+            .as("a slow store is answered")
+            .isEqualTo(201);
+      } finally {
+        stopTask.get();
+      }
+    }
+  }
+
+  /** Sends SIGTERM to g0, and returns once its client port has closed. */
+  private static FutureTask<?> startStop(TestCluster cluster) throws IOException {
+    var stopTask =
+        new FutureTask<>(
+            () -> {
+              cluster.nodes.stopNode("g0");
+              return null;
+            });
+    Thread.startVirtualThread(stopTask);
+    URI url = URI.create(cluster.getUrl(0, ""));
+    assertThat(Polling.waitUntil(TIMEOUT, () -> isConnectionRefused(url)))
+        .as("the drain closes the client port")
+        .isTrue();
+    return stopTask;
   }
 
   private static boolean isConnectionRefused(URI url) throws IOException {
@@ -151,10 +185,8 @@ class DrainTest {
     }
 
     void sendChunk(int index) {
-      assertThat(response)
-          .as("the %s response before chunk %d", client.version(), index)
-          .isNotDone();
-      chunks.submit(ByteBuffer.wrap(body, index * CHUNK_BYTES, CHUNK_BYTES));
+      int chunkBytes = body.length / CHUNK_COUNT;
+      chunks.submit(ByteBuffer.wrap(body, index * chunkBytes, chunkBytes));
       if (index == CHUNK_COUNT - 1) {
         chunks.close();
       }

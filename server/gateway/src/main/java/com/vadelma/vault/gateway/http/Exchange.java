@@ -75,6 +75,9 @@ final class Exchange {
   private int idleSeconds;
   private boolean writePending;
 
+  /** A refusal that the client gets as 504. It is audited, since this copy had no effect. */
+  private @Nullable Reply hiddenRefusal;
+
   /**
    * The response bytes that a client at {@link #MIN_BYTES_PER_SECOND} has yet to read. The socket
    * buffers hide its progress through them.
@@ -295,7 +298,9 @@ final class Exchange {
   }
 
   private void writeReply(Reply ownReply) {
-    Reply plainReply = head.mayBeProxyRetry() ? ProxyRetries.convertRefusal(ownReply) : ownReply;
+    Reply plainReply =
+        head.mayBeProxyRetry() ? ProxyRetries.convertRefusal(ownReply, head) : ownReply;
+    hiddenRefusal = plainReply.status() == ownReply.status() ? null : ownReply;
     context
         .getBodyParser()
         .parseBody(
@@ -367,7 +372,7 @@ final class Exchange {
     body = Reply.NO_BODY;
     idleSeconds = 0;
     writePending = true;
-    call.recordReply(reply);
+    call.recordReply(hiddenRefusal == null ? reply : hiddenRefusal);
     if (!requestComplete) {
       responder.markUnreserved(head.byteCount);
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * the last gateway's answer, although an earlier gateway may have applied the write.
  */
 final class ProxyRetries {
-  static final Reply POSSIBLE_COPY =
+  private static final Reply POSSIBLE_COPY =
       Reply.ofProblem(
           Problem.OUTCOME_UNKNOWN,
           "An identical conditional request came through a proxy in the last minutes, and this one"
@@ -19,8 +19,11 @@ final class ProxyRetries {
   private ProxyRetries() {}
 
   /** Replaces a refusal that another gateway need not have given with "outcome unknown". */
-  static Reply convertRefusal(Reply reply) {
+  static Reply convertRefusal(Reply reply, RequestHead head) {
     Problem problem = reply.problem();
+    if (problem == Problem.IDEMPOTENCY_CONFLICT && head.idempotencyKey == null) {
+      return POSSIBLE_COPY;
+    }
     if (problem == null
         || (reply.status() != 408 && reply.status() != 429 && reply.status() != 503)) {
       return reply;

@@ -221,7 +221,7 @@ class RecordCall extends ApiCall {
    * {@code action}. Answers the request instead if the key has another result.
    *
    * <p>A gateway of 0.3.0 would answer a repetition with the failed condition of that reservation.
-   * So while one is connected, this makes the store itself, as that gateway does.
+   * So while one is a member, this makes the store itself, as that gateway does.
    */
   final void reserveIdempotencyKey(byte[] body, Exchange exchange, Runnable action) {
     long[] anyVersion = {Precondition.ANY_VERSION};
@@ -327,10 +327,7 @@ class RecordCall extends ApiCall {
           head.ifMatch != null && head.ifMatch.contains("W/")
               ? WEAK_TAG_FAILED
               : Reply.ofProblem(Problem.PRECONDITION_FAILED);
-      case Outcome.IdempotencyConflict() ->
-          head.idempotencyKey == null
-              ? ProxyRetries.POSSIBLE_COPY
-              : Reply.ofProblem(Problem.IDEMPOTENCY_CONFLICT);
+      case Outcome.IdempotencyConflict() -> Reply.ofProblem(Problem.IDEMPOTENCY_CONFLICT);
       case Outcome.Refused(var cause) ->
           Reply.ofProblem(
               deadline.hasExpired() ? Problem.WRITE_EXPIRED : Problem.fromRefusal(cause));
