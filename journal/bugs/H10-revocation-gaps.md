@@ -22,17 +22,21 @@ check that the credentials are current.
 2. A node that restarts with data rejects deletes until two gateways have contacted it. A put cannot change an existing share.
 3. `/metrics` is refused while the credentials may be outdated.
 
-Two parts are open, because the member cannot tell the revoked caller from one that must be served:
+Four parts are open, because the member cannot tell the revoked caller from one that must be served:
 
 - Such a node answers reads and puts after 1 s. `recover` reads with one gateway's certificate while all gateways are down, and a
   follower contacts a node only every 10 s.
 - An isolated gateway serves `/v1/status` and `/v1/cluster`, from which `status` explains the loss of a majority. Refusing them needs
   a local interface for that diagnosis.
+- A restarted gateway accepts a revoked gateway certificate until it has reached a peer or a provider node with the list. Refusing until two peers have answered
+  would hide its state from the one running peer, which `status` and the override need.
+- A client that lacks the list and reaches only the thief sends its token.
 
 ## Test
 
 `MissedRevocationTest`, `ClientRevocationTest` and `IsolatedGatewayAccessTest`. Expected failures:
-`providerNodeThatNoGatewayReachesAnswersNoRevokedCertificate` and `gatewayThatMissedARevocationRefusesItsStatus`.
+`providerNodeThatNoGatewayReachesRefusesTheRead` and `ThePut`, `gatewayThatReachesNoPeerRefusesTheRevokedCertificate`,
+`clientWithoutTheListSendsNoTokenToARevokedCertificate` and `gatewayThatMissedARevocationRefusesItsStatus`.
 
 ## Cost
 

@@ -73,13 +73,12 @@ final class CopiedCertificate implements AutoCloseable {
   }
 
   Response sendDelete(String nodeName, Label extent) {
+    return sendRequest(nodeName, new Request.Delete(List.of(extent)));
+  }
+
+  Response sendRequest(String nodeName, Request request) {
     var node = membership.findNode(nodeName).orElseThrow();
-    var response =
-        transport.sendAsync(
-            node,
-            new Request.Delete(List.of(extent)),
-            TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
-    return response.join();
+    return transport.sendAsync(node, request, TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)).join();
   }
 
   Socket connectToRaftPort(String gateway) throws IOException {

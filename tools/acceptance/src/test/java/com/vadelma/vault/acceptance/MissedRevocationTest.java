@@ -20,12 +20,14 @@ import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.provider.ProviderNode;
 import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +39,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node missed the revocation of g0, and the revoked certificate reaches it before any member. */
 class MissedRevocationTest {
+  private static final Label EXTENT = new Label(1, 2);
+  private static final Label LABEL = new Label(3, 4);
+  private static final byte[] SHARE = "s".repeat(3072).getBytes(StandardCharsets.US_ASCII);
+
   @TempDir Path directory;
   private LocalCluster nodes;
 
@@ -73,29 +79,69 @@ class MissedRevocationTest {
 
   @Test
   void providerNodeThatNoGatewayReachesRefusesTheDelete() throws Exception {
-    var config = ProviderConfig.load(nodes.getNode("p0-n0").bundleDirectory());
-    ProviderNode.start(config).close();
-    var extent = new Label(1, 2);
+    ProviderConfig config = storeShareWithoutTheList();
     try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
-        var first = new CopiedCertificate(nodes, "g1", directory.resolve("g1"));
+        var member = new CopiedCertificate(nodes, "g1", directory.resolve("g1"));
         var _ = ProviderNode.start(config)) {
-      assertThat(revoked.sendDelete("p0-n0", extent))
+      assertThat(revoked.sendDelete("p0-n0", EXTENT))
           .as("delete with a revoked certificate")
           .isInstanceOf(Response.Rejected.class);
       assertThat(revoked.sendDelete("p0-n0", Label.getWriteProbeExtent(1)))
           .isInstanceOf(Response.Done.class);
-      assertThat(first.sendDelete("p0-n0", extent)).isInstanceOf(Response.Done.class);
+      assertThat(fetchShare(member)).isEqualTo(SHARE);
+      assertThat(member.sendDelete("p0-n0", EXTENT)).isInstanceOf(Response.Done.class);
+      assertThat(fetchShare(member)).isNull();
       assertThat(revoked.isDeleteAnswered("p0-n0")).isFalse();
     }
   }
 
   @Test
-  @ExpectedFailure(issue = "H10", message = "reply to a revoked certificate")
-  void providerNodeThatNoGatewayReachesAnswersNoRevokedCertificate() throws Exception {
+  void providerNodeThatStartsEmptyRefusesTheDeleteOfItsFirstShare() throws Exception {
     var config = ProviderConfig.load(nodes.getNode("p0-n0").bundleDirectory());
     try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
+        var member = new CopiedCertificate(nodes, "g1", directory.resolve("g1"));
         var _ = ProviderNode.start(config)) {
-      assertThat(revoked.isDeleteAnswered("p0-n0")).as("reply to a revoked certificate").isFalse();
+      revoked.sendRequest("p0-n0", new Request.Probe());
+      assertThat(putShare(member, LABEL)).isInstanceOf(Response.Done.class);
+
+      assertThat(revoked.sendDelete("p0-n0", EXTENT)).isNotInstanceOf(Response.Reply.class);
+      assertThat(fetchShare(member)).isEqualTo(SHARE);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "H10", message = "read with a revoked certificate")
+  void providerNodeThatNoGatewayReachesRefusesTheRead() throws Exception {
+    ProviderConfig config = storeShareWithoutTheList();
+    try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
+        var _ = ProviderNode.start(config)) {
+      assertThat(revoked.sendRequest("p0-n0", new Request.Get(List.of(LABEL))))
+          .as("read with a revoked certificate")
+          .isNotInstanceOf(Response.Shares.class);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "H10", message = "put with a revoked certificate")
+  void providerNodeThatNoGatewayReachesRefusesThePut() throws Exception {
+    ProviderConfig config = storeShareWithoutTheList();
+    try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
+        var _ = ProviderNode.start(config)) {
+      assertThat(putShare(revoked, new Label(5, 6)))
+          .as("put with a revoked certificate")
+          .isNotInstanceOf(Response.Done.class);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "H10", message = "Raft request with a revoked certificate")
+  void gatewayThatReachesNoPeerRefusesTheRevokedCertificate() throws Exception {
+    Membership membership = MembershipFile.read(loadConfig("g1").membershipFile());
+    try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
+        var _ = startRaftPort("g2", membership)) {
+      assertThat(revoked.isServedByRaftPort("g2"))
+          .as("Raft request with a revoked certificate")
+          .isFalse();
     }
   }
 
@@ -116,13 +162,25 @@ class MissedRevocationTest {
   }
 
   @Test
-  void clientSendsNoTokenToARevokedCertificate() throws Exception {
+  void clientWithTheListSendsNoTokenToARevokedCertificate() throws Exception {
+    assertClientSendsNoToken(true);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "H10", message = "token sent to a revoked certificate")
+  void clientWithoutTheListSendsNoTokenToARevokedCertificate() throws Exception {
+    assertClientSendsNoToken(false);
+  }
+
+  private void assertClientSendsNoToken(boolean hasList) throws Exception {
     var hasReceivedToken = new AtomicBoolean();
     HttpsServer server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     var url = URI.create("https://127.0.0.1:" + server.getAddress().getPort());
     ClientConfig files = ClientConfig.readClusterFile(nodes.getClusterFile());
     try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"))) {
-      nodes.getDeployment().writeBundles();
+      if (hasList) {
+        nodes.getDeployment().writeBundles();
+      }
       server.setHttpsConfigurator(new HttpsConfigurator(revoked.getContext()));
       server.createContext(
           "/",
@@ -142,6 +200,25 @@ class MissedRevocationTest {
       server.stop(0);
     }
     assertThat(hasReceivedToken).as("token sent to a revoked certificate").isFalse();
+  }
+
+  /** Stores {@link #SHARE} on p0-n0 through g2, which lacks the list too, and stops the node. */
+  private ProviderConfig storeShareWithoutTheList() throws Exception {
+    var config = ProviderConfig.load(nodes.getNode("p0-n0").bundleDirectory());
+    try (var member = new CopiedCertificate(nodes, "g2", directory.resolve("g2"));
+        var _ = ProviderNode.start(config)) {
+      assertThat(putShare(member, LABEL)).isInstanceOf(Response.Done.class);
+    }
+    return config;
+  }
+
+  private static Response putShare(CopiedCertificate sender, Label label) {
+    return sender.sendRequest("p0-n0", new Request.Put(1, EXTENT, List.of(label), SHARE));
+  }
+
+  private static byte[] fetchShare(CopiedCertificate sender) {
+    var response = (Response.Shares) sender.sendRequest("p0-n0", new Request.Get(List.of(LABEL)));
+    return response.shares().getFirst();
   }
 
   private GatewayConfig loadConfig(String name) {
