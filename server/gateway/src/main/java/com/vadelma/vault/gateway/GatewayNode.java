@@ -12,6 +12,7 @@ import com.vadelma.vault.gateway.access.AdminReset;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentBackupUpdater;
+import com.vadelma.vault.gateway.documents.DocumentCopyCheck;
 import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.gateway.documents.MembershipLoader;
 import com.vadelma.vault.gateway.http.HttpServer;
@@ -19,6 +20,7 @@ import com.vadelma.vault.gateway.routing.MemoryBudget;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,17 +81,25 @@ public final class GatewayNode implements AutoCloseable {
     ClusterDocuments documents = frontEnd.getDocuments();
     Keyring keyring = documents.getKeyring().get();
     ShardSettings settings = config.shardSettings();
-    resources.add(
-        DocumentBackupUpdater.startForCredentials(
-            documents,
-            new DocumentBackup<>(DocumentType.CREDENTIALS, keyring, settings, transport)));
+    var credentialsBackup =
+        new DocumentBackup<>(DocumentType.CREDENTIALS, keyring, settings, transport);
+    resources.add(DocumentBackupUpdater.startForCredentials(documents, credentialsBackup));
     var membershipBackup =
         new DocumentBackup<>(DocumentType.MEMBERSHIP, keyring, settings, transport);
     resources.add(DocumentBackupUpdater.startForMembership(documents, membershipBackup));
     resources.add(new MembershipLoader(config.name(), documents, membershipBackup));
-    resources.add(
-        DocumentBackupUpdater.startForShardMap(
-            documents, new DocumentBackup<>(DocumentType.SHARD_MAP, keyring, settings, transport)));
+    var shardMapBackup = new DocumentBackup<>(DocumentType.SHARD_MAP, keyring, settings, transport);
+    resources.add(DocumentBackupUpdater.startForShardMap(documents, shardMapBackup));
+    DocumentCopyCheck.addHandler(
+        frontEnd.getCallHandlers(),
+        documents.getMembership(),
+        Map.of(
+            documents.getCredentials(),
+            credentialsBackup,
+            documents.getMembership(),
+            membershipBackup,
+            documents.getShardMap(),
+            shardMapBackup));
   }
 
   /** Opens the ports and returns. {@code /readyz} lists the shards not yet served. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,11 +116,18 @@ public final class DocumentBackup<T> {
         .count();
   }
 
-  /** Returns whether a chosen node answers that it has no copy. Reads no copy. */
+  /** Returns the names of the chosen nodes that answer that they have no copy. Reads no copy. */
+  List<String> listEmptyNodes(Membership membership) {
+    List<StorageMember> nodes = selectNodes(membership).flatMap(List::stream).toList();
+    var checks = nodes.stream().map(this::startEmptinessCheck).toList();
+    return IntStream.range(0, nodes.size())
+        .filter(index -> checks.get(index).join())
+        .mapToObj(index -> nodes.get(index).name())
+        .toList();
+  }
+
   boolean hasEmptyNode(Membership membership) {
-    var listings =
-        selectNodes(membership).flatMap(List::stream).map(this::startEmptinessCheck).toList();
-    return listings.stream().anyMatch(CompletableFuture::join);
+    return !listEmptyNodes(membership).isEmpty();
   }
 
   /** Chooses each provider's oldest nodes, which an outdated membership is most likely to name. */

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.gateway.documents.DocumentCopyCheck;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.ShardMap;
@@ -147,6 +148,11 @@ final class ClusterInspector {
                       _ -> NodeProbe.startProbe(() -> probe.probeGateway(gateway)))
                   .thenApply(Optional::of)));
     }
+    CompletableFuture<Optional<String[]>> copyCheck =
+        limitCall(
+            caller
+                .callGateway(config.name(), DocumentCopyCheck.LIST_NODES_WITHOUT_COPY, true)
+                .thenApply(Optional::of));
     var probes = new HashMap<>(probeNodes.apply(membership.nodes()));
     probes.putAll(awaitAnswers(gatewayProbes));
     ShardMap map = splitter.getShardMap();
@@ -173,6 +179,7 @@ final class ClusterInspector {
     }
     var snapshot =
         new ClusterSnapshot(membership, shardCount, config.replicaCount(), statuses, probes);
+    copyCheck.join().map(List::of).ifPresent(snapshot::addNodesWithoutCopy);
     Instant end = Instant.now();
     // During a split, a deleted record may still have a live copy in another shard.
     lastObservation =

@@ -43,6 +43,7 @@ final class ClusterSnapshot {
   private final Map<String, NodeProbe.Result> probes;
   private final List<Optional<Leader>> leadersByShard;
   private final List<String> addedWarnings = new ArrayList<>();
+  private final List<String> nodesWithoutCopy = new ArrayList<>();
 
   private record Leader(
       GatewayStatus gateway, GroupStatus group, ShardStatus shard, LeaderStatus status) {}
@@ -80,6 +81,9 @@ final class ClusterSnapshot {
     diagnosis.checkMachines(membership);
     boolean hasLeader = streamLeaders().findAny().isPresent();
     nodes.forEach(node -> diagnosis.checkNode(node, getProbe(node.name()), hasLeader));
+    nodes.stream()
+        .filter(node -> !node.drained() && nodesWithoutCopy.contains(node.name()))
+        .forEach(diagnosis::addMissingCopy);
     shards.forEach(diagnosis::checkShard);
     return new ClusterReport(
         diagnosis.getHealth(),
@@ -93,6 +97,11 @@ final class ClusterSnapshot {
         nodes,
         membership,
         splitSteps);
+  }
+
+  /** Adds the names of nodes that lack their copy of a document. */
+  void addNodesWithoutCopy(List<String> names) {
+    nodesWithoutCopy.addAll(names);
   }
 
   /** Adds a warning that no member's status gives to the report. */

@@ -162,6 +162,14 @@ final class Diagnosis {
     checkCertificate(subject, node.certificateExpiry());
   }
 
+  void addMissingCopy(NodeReport node) {
+    addRedundancyProblem(describeMissingCopy(node));
+  }
+
+  static String describeMissingCopy(NodeReport node) {
+    return "node " + node.name() + " lacks its copy of the credentials, membership or shard map";
+  }
+
   void checkShard(ShardReport shard) {
     String subject = "shard " + shard.shard();
     RefusalCause cause = shard.refusalCause();

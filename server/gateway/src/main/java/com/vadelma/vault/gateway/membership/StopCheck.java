@@ -134,6 +134,8 @@ public final class StopCheck {
       boolean isPeer = peer.provider() == node.provider() && !peer.equals(node);
       if (isPeer && !peer.inService() && !peer.drained()) {
         obstacles.add("node " + peer.name() + " of the same provider is not in service");
+      } else if (isPeer && report.problems().contains(Diagnosis.describeMissingCopy(peer))) {
+        obstacles.add(Diagnosis.describeMissingCopy(peer));
       }
     }
     // Allows the stop if stores are refused anyway, since a larger capacity needs a restart.

@@ -36,6 +36,7 @@ final class TestCluster {
   final Map<String, List<String>> keyWarnings = new HashMap<>();
   final Map<String, String> gatewayVersions = new HashMap<>();
   List<String> nonVotingGateways = List.of();
+  List<String> nodesWithoutCopy = List.of();
   double minSpareRatio;
   List<String> raftMembers = List.of("g0", "g1", "g2");
   long followerCommitIndex = 10_000;
@@ -111,8 +112,9 @@ final class TestCluster {
                     null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
-    return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes)
-        .createReport(now, null, List.of());
+    var snapshot = new ClusterSnapshot(getMembership(), 1, 3, statuses, probes);
+    snapshot.addNodesWithoutCopy(nodesWithoutCopy);
+    return snapshot.createReport(now, null, List.of());
   }
 
   private long getSpareBytes(String name) {
