@@ -154,6 +154,9 @@ public final class ShardSplitter implements AutoCloseable {
       try {
         unmapped = router.callGateway(gateway, GatewayStatus.LIST_UNMAPPED_SHARDS, true).get();
       } catch (ExecutionException e) {
+        if (!membership.get().isVoter(gateway)) {
+          continue;
+        }
         throw new ProblemException(
             Problem.CONFLICT, "The split is refused: gateway " + gateway + " does not answer.");
       }
@@ -198,9 +201,9 @@ public final class ShardSplitter implements AutoCloseable {
     }
   }
 
-  /** Returns whether every gateway answers, with release 0.4.0 or later. */
+  /** Returns whether every gateway that is not drained answers, with release 0.4.0 or later. */
   private boolean supportsPlaceholdersEverywhere() throws InterruptedException {
-    for (String gateway : membership.get().listGatewayNames()) {
+    for (String gateway : membership.get().listVoterNames()) {
       try {
         if (Release.VERSIONS_BEFORE_0_4.contains(
             router.callGateway(gateway, GatewayStatus.FETCH, true).get().version())) {

@@ -1,0 +1,29 @@
+# A stopped, drained gateway blocked a split
+
+## Found by
+
+A model that read the code while it fixed other bugs. It was not reproduced on real programs.
+
+## Symptom
+
+`shards split` was refused until the gateway was removed, although `status` says to stop it. A running split did not drop its old copies.
+
+## Cause
+
+Two checks of `ShardSplitter` needed an answer from every gateway.
+
+## Fix
+
+They need answers only from voters. A drained gateway holds no replica.
+
+## Test
+
+`DrainedGatewaySplitTest`.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None.
