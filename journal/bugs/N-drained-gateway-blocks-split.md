@@ -16,9 +16,12 @@ Two checks of `ShardSplitter` needed an answer from every gateway.
 
 They need answers only from voters. A drained gateway holds no replica.
 
+Twin, found on real programs by a model that wrote none of the code: a running, drained gateway blocked `keys retire`, because the voters' keyrings were counted against all gateways.
+A stopped one still blocks it, since its bundle holds the old key.
+
 ## Test
 
-`DrainedGatewaySplitTest`.
+`DrainedGatewaySplitTest` and `DrainedGatewayKeyStatusTest`.
 
 ## Cost
 

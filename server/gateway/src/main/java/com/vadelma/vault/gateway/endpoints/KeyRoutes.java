@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.endpoints;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
@@ -147,14 +148,14 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
     Keyring keyring = keyrings.getLast();
     List<Integer> generations = keyring.getGenerations().stream().sorted().toList();
     var needs = new GenerationNeeds(keyring.getCurrentGeneration());
-    List<GatewayMember> members = documents.getMembership().get().gateways();
+    Membership membership = documents.getMembership().get();
     needs.addNeed(keyrings.getFirst().getCurrentGeneration(), "a gateway lacks the current key");
-    if (keyrings.size() < members.size()) {
+    if (keyrings.size() < membership.listVoterNames().size()) {
       needs.addNeed(generations.getFirst(), "a gateway did not report its keys");
     }
     var ledShards = new HashSet<Integer>();
     int shardCount = documents.getShardMap().get().countShards();
-    for (GatewayMember member : members) {
+    for (GatewayMember member : membership.gateways()) {
       try {
         GatewayStatus status = caller.callGateway(member.name(), GatewayStatus.FETCH, true).get();
         shardCount = Math.max(shardCount, status.shardCount());
