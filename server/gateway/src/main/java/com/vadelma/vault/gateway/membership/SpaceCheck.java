@@ -65,15 +65,33 @@ record SpaceCheck(ClusterReport report) {
             .mapToDouble(bytes -> Math.min((double) bytes, Math.ceil(columnBytes)))
             .sum();
     double requiredBytes = columnBytes * redundancy.nodeCount();
+    // Peers copy an extent in its present layout, which may be narrower than that of new ones.
+    double presentBytes =
+        report.membership().nodes().stream()
+            .filter(node -> nodes.stream().anyMatch(node::isPeerOf))
+            .mapToDouble(this::getUsedBytes)
+            .sum();
+    return describeShortage(provider, "the layout " + redundancy, requiredBytes, usableBytes)
+        .or(
+            () ->
+                describeShortage(
+                    provider,
+                    "the present layout",
+                    presentBytes + requiredBytes * (1 - 1 / growthFactor),
+                    Arrays.stream(capacities).asDoubleStream().sum()));
+  }
+
+  private static Optional<String> describeShortage(
+      int provider, String layout, double requiredBytes, double usableBytes) {
     if (usableBytes >= requiredBytes) {
       return Optional.empty();
     }
     return Optional.of(
-        "provider %d would need %d MiB in the layout %s, but its machines can hold only %d MiB of it; add space or delete records first"
+        "provider %d would need %d MiB in %s, but its machines can hold only %d MiB of it; add space or delete records first"
             .formatted(
                 provider,
                 (long) Math.ceil(requiredBytes / BYTES_PER_MIB),
-                redundancy,
+                layout,
                 (long) (usableBytes / BYTES_PER_MIB)));
   }
 

@@ -48,6 +48,19 @@ class SpaceCheckTest {
     assertThat(listDrainObstacles(3)).hasSize(1);
   }
 
+  /** New extents take 90 MiB in 4+2, but the present ones are copied as they are. */
+  @Test
+  void peersNeedSpaceForThePresentLayout() {
+    setNodes(3, 9, 0, 29);
+    assertThat(listDrainObstacles(3))
+        .singleElement()
+        .asString()
+        .contains("provider 0 would need 180 MiB", "only 174 MiB");
+
+    setNodes(3, 9, 0, 30);
+    assertThat(listDrainObstacles(3)).isEmpty();
+  }
+
   @Test
   void nodesOfOneMachineHoldOneCopyTogether() {
     setNodes(3, 5, 0, 1000);
