@@ -78,6 +78,7 @@ Models compiled these tables by reading the code while they fixed those bugs.
 | PassphraseChange | passphrase file | the old one is durably in .previous, then archived; only the operator deletes it |
 | BundleFiles.deleteTemporaryFiles, DurableFiles.writeExclusively | temporary files | never renamed, so never acknowledged; at start, or under the file's lock |
 | DocumentCopies.writeCopy | provider copies | that node holds an authentic copy of at least that version |
+| StagingDirectory | an unfinished recovery copy | it has the staging name, and no process holds its lock |
 | BundleWriter | 0.1.0's passphrase copy in a bundle | not examined |
 
 ## Idempotency keys and splits

@@ -65,8 +65,8 @@ public final class RecoveryCopy {
     List<Path> files = listFiles(source);
     Path parent = target.toAbsolutePath().normalize().resolveSibling("");
     DurableFiles.createDirectories(parent);
-    Path staging = Files.createTempDirectory(parent, ".recovery-copy");
-    try {
+    try (var stagingDirectory = StagingDirectory.create(parent)) {
+      Path staging = stagingDirectory.createContentDirectory();
       for (Path file : files) {
         Path staged = staging.resolve(source.getDirectory().relativize(file));
         DurableFiles.createDirectories(staged.resolveSibling(""));
@@ -87,8 +87,6 @@ public final class RecoveryCopy {
       }
       Files.move(staging, target, StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.syncDirectory(parent);
-    } finally {
-      DurableFiles.deleteRecursively(staging);
     }
     return open(target);
   }

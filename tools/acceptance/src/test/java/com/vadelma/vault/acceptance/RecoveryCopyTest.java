@@ -119,7 +119,12 @@ class RecoveryCopyTest {
     return authority.readList();
   }
 
+  /** Also checks that the remains of interrupted saves, of this release and 0.3.0, are deleted. */
   private Path saveCopy(TestCluster cluster, String name) throws IOException {
+    for (String staging :
+        List.of(".recovery-copy1234567890123", "incomplete-recovery-copy-9876543210987/copy5")) {
+      Files.createFile(Files.createDirectories(directory.resolve(staging)).resolve("keyring"));
+    }
     Path copy = directory.resolve(name);
     assertThat(
             cluster
@@ -127,6 +132,7 @@ class RecoveryCopyTest {
                 .assertSuccess()
                 .getText())
         .contains("can recover the cluster");
+    assertThat(directory).isDirectoryNotContaining("glob:**/*recovery-copy*");
     return copy;
   }
 
