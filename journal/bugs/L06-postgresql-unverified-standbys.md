@@ -21,6 +21,8 @@ The wait after a commit accepted a connection whose position was hidden, and any
   with that name is invisible while it is disconnected.
 - A gateway that sees two standbys of one name flush new WAL creates a marker table. The name then stays refused after one of them
   disconnects, also after a failover. One connection that only lingers flushes nothing, and leaves no marker.
+- The marker goes into a schema in which the role may create tables. A tester found that it was silently not created if the `search_path` began with
+  another schema, and lost 3,987 of 4,000 records by promoting the stale standby. A gateway that cannot create it refuses the server until it can, or restarts.
 - The first request that sees both waits up to 0.8 s for that flush. Earlier it took up to three requests, and a duplicate that left between them was missed.
 
 Two standbys of one name that no gateway sees at the same time cannot be detected. The primary keeps no state of a disconnected standby, and
@@ -30,7 +32,7 @@ the sequence equals the replacement of a lost machine. Promoting the older one i
 
 `PostgresqlStandbyTest`: `roleWithoutStatisticsIsRefused`, `twoStandbysWithOneNameAreRefused`,
 `nameThatAnyStandbyCanHaveIsRefused`, `disconnectedStandbyWithADuplicateNameIsDetected`,
-`duplicateThatOnlyOneRequestHasSeenIsDetected` and `lingeringConnectionIsNotRecordedAsADuplicate`.
+`duplicateThatOnlyOneRequestHasSeenIsDetected`, `duplicateIsDetectedDespiteASchemaWithoutTheCreatePrivilege` and `lingeringConnectionIsNotRecordedAsADuplicate`.
 
 ## Cost
 

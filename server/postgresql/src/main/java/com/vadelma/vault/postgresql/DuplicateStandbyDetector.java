@@ -5,6 +5,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,15 +50,34 @@ final class DuplicateStandbyDetector {
 
   /** The connection of a WAL archiver or of a base backup has no replay_lsn. */
   @SuppressWarnings("InlineFormatString")
+  private static final String LIST_MARKERS =
+      """
+      SELECT array_agg(marker)::text FROM (
+        SELECT %s AS marker FROM pg_stat_replication, lower(application_name) AS name
+        WHERE pid = ANY ('%s') AND replay_lsn IS NOT NULL
+          AND least(sent_lsn, flush_lsn) >= '%s' AND flush_lsn IS NOT NULL
+        GROUP BY name HAVING count(*) > 1) AS markers
+      """;
+
+  /**
+   * Uses any schema in which the role may create tables, preferably one with shares. The session's
+   * search_path is not yet the member's.
+   */
+  @SuppressWarnings("InlineFormatString")
   private static final String CREATE_MARKER_TABLES =
       """
-      DO $$ DECLARE marker text; BEGIN
+      DO $$ DECLARE marker text; schema_name name; BEGIN
         SET LOCAL synchronous_commit = local;
-        FOR marker IN SELECT %s FROM pg_stat_replication, lower(application_name) AS name
-            WHERE pid = ANY ('%s') AND replay_lsn IS NOT NULL
-              AND least(sent_lsn, flush_lsn) >= '%s' AND flush_lsn IS NOT NULL
-            GROUP BY name HAVING count(*) > 1 LOOP
-          EXECUTE 'CREATE TABLE IF NOT EXISTS ' || marker || ' ()';
+        SELECT nspname INTO schema_name FROM pg_namespace AS namespace
+          WHERE has_schema_privilege(namespace.oid, 'CREATE') AND NOT starts_with(nspname, 'pg_')
+          ORDER BY EXISTS (SELECT FROM pg_class
+            WHERE relname = 'vadelma_v1_shares' AND relnamespace = namespace.oid) DESC,
+            nspname = ANY (current_schemas(false)) DESC LIMIT 1;
+        IF schema_name IS NULL THEN
+          RAISE 'grant CREATE on the schema of its tables to the role %%', current_user;
+        END IF;
+        FOREACH marker IN ARRAY '%s'::text[] LOOP
+          EXECUTE format('CREATE TABLE IF NOT EXISTS %%I.%%I ()', schema_name, marker);
         END LOOP;
       END $$
       """;
@@ -67,11 +87,33 @@ final class DuplicateStandbyDetector {
 
   private volatile @Nullable Observation observation;
 
+  /** The markers that are due and not yet created, as the text of an array. */
+  private final AtomicReference<@Nullable String> pendingMarkers = new AtomicReference<>();
+
   /**
    * Call it repeatedly while the server is refused. It waits briefly for the standbys when it first
    * sees them, since one may be gone at the next call.
+   *
+   * @throws SQLException while a duplicate is proven, and its marker cannot be created
    */
-  void recordDuplicates(Connection connection) {
+  void recordDuplicates(Connection connection) throws SQLException {
+    if (pendingMarkers.get() == null) {
+      findDuplicates(connection);
+    }
+    String markers = pendingMarkers.get();
+    if (markers == null) {
+      return;
+    }
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(CREATE_MARKER_TABLES.formatted(markers));
+      pendingMarkers.compareAndSet(markers, null);
+    } catch (SQLException e) {
+      throw new SQLException(
+          "refused, because two standbys have used one name, and that cannot be recorded", e);
+    }
+  }
+
+  private void findDuplicates(Connection connection) {
     try (Statement statement = connection.createStatement()) {
       String pids = queryText(statement, LIST_DUPLICATE_PIDS);
       Observation current = observation;
@@ -85,11 +127,14 @@ final class DuplicateStandbyDetector {
         observation = current;
         statement.execute(WAIT_FOR_FLUSH.formatted(pids, current.walPosition()));
       }
-      statement.execute(
-          CREATE_MARKER_TABLES.formatted(
-              Statements.DUPLICATE_MARKER_NAME, pids, current.walPosition()));
+      pendingMarkers.compareAndSet(
+          null,
+          queryText(
+              statement,
+              LIST_MARKERS.formatted(
+                  Statements.DUPLICATE_MARKER_NAME, pids, current.walPosition())));
     } catch (SQLException e) {
-      LOG.debug("Cannot record duplicate standbys: {}", ServerClient.describeFailure(e));
+      LOG.debug("Cannot search for duplicate standbys: {}", ServerClient.describeFailure(e));
     }
   }
 

@@ -321,8 +321,10 @@ final class Session {
     }
   }
 
+  /** A put meets two standbys of one name in its wait for them, which fails before the check. */
   static boolean isDurabilityRefusal(Exception failure) {
-    return String.valueOf(failure.getMessage()).startsWith(NOT_DURABLE);
+    String message = String.valueOf(failure.getMessage());
+    return message.startsWith(NOT_DURABLE) || message.contains(" connections; give each standby");
   }
 
   static void checkDurability(ResultSet result) throws SQLException {

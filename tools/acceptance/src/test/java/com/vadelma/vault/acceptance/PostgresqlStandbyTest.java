@@ -155,6 +155,33 @@ class PostgresqlStandbyTest {
     }
   }
 
+  /** The schema vault is first in the role's search_path. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE SCHEMA vault; GRANT USAGE ON SCHEMA vault TO vault",
+        "REVOKE CREATE ON SCHEMA public FROM vault"
+      })
+  void duplicateIsDetectedDespiteASchemaWithoutTheCreatePrivilege(String sql)
+      throws IOException, SQLException {
+    primary.executeSql(sql);
+    try (var duplicate = primary.startStandby("b")) {
+      primary.executeSql(WAIT_FOR_TWO_STANDBYS);
+      client.assertPutIsRefused("two standbys have used");
+      duplicate.killProcesses();
+      primary.executeSql(WAIT_FOR_ONE_STANDBY);
+      client.assertPutIsRefused("two standbys have used");
+
+      primary.executeSql("GRANT CREATE ON SCHEMA public TO vault");
+      client.assertPutIsRefused("DROP TABLE ");
+    } finally {
+      primary.executeSql(
+          "GRANT CREATE ON SCHEMA public TO vault",
+          "DROP SCHEMA IF EXISTS vault CASCADE",
+          "DROP TABLE IF EXISTS " + DUPLICATE_MARKER);
+    }
+  }
+
   @Test
   @ExpectedFailure(issue = "N-unseen-duplicate", message = "a put that a standby named b lacks")
   void duplicateThatNoRequestHasSeenIsDetected() throws IOException, SQLException {
