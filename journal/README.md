@@ -9,6 +9,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 - [What destroys data, and the proof that it needs](destructive-operations.md)
 - [Open issues without a test](untested-issues.md)
+- [Leads from the tests of release 0.3.0](leads.md)
 - [Checks that were loosened after a failure](loosened-checks.md)
 - [What the fixes of release 0.4.0 cost](cost-of-fixes.md)
 - [Why the vote threshold loses no committed entry](vote-threshold.md)
