@@ -16,6 +16,9 @@ public final class RequestSizes {
   /** The floor while a large record moves: the same cover per fragment, in fewer rounds. */
   public static final int BULK_FLOOR_PAGES = GROUP_PAGES * MAX_FRAGMENTS_PER_ROUND;
 
+  /** The highest floor of a busy shard's log batches. Every log extent has room for it. */
+  public static final int MAX_LOG_FLOOR_PAGES = 4 * GROUP_PAGES;
+
   /** A round that has this many pages to move leaves without delay. */
   public static final int FULL_REQUEST_PAGES = 64;
 

@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.records;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** Packs the entries of one log batch into pages, by best fit. */
 public final class StorePacker {
@@ -40,13 +41,16 @@ public final class StorePacker {
   /**
    * Returns the pages, with empty ones up to {@code minPages}. It packs them again, largest entry
    * first, if that saves a page.
+   *
+   * @param paddedCount gives the number of pages to which further empty ones fill a smaller number
    */
-  public List<PageDraft> finishPages(int minPages) {
+  public List<PageDraft> finishPages(int minPages, IntUnaryOperator paddedCount) {
     var tighter = new StorePacker(pageCapacity, pages.size() - 1);
     entries.sort(DECREASING_SIZE);
     StorePacker best =
         pages.size() > minPages && entries.stream().allMatch(tighter::tryAddEntry) ? tighter : this;
-    while (best.pages.size() < minPages) {
+    int pageCount = paddedCount.applyAsInt(Math.max(minPages, best.pages.size()));
+    while (best.pages.size() < pageCount) {
       best.addPage();
     }
     return best.pages;

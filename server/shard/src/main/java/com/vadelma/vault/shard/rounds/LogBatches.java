@@ -16,6 +16,8 @@ import java.util.List;
 
 /** Carries out the {@link LogPlan} of each log batch. */
 final class LogBatches {
+  private static final int VOLUME_SMOOTHING = 4;
+
   private final LeaderContext context;
   private final RoundPlanner planner;
   private final ProviderHealth providers;
@@ -23,6 +25,8 @@ final class LogBatches {
   private final OperationTracker tracker;
   private final StoreQueue stores;
   private final ShufflePool pool;
+  private double meanRootPages;
+  private int floorPages = RequestSizes.GROUP_PAGES;
 
   LogBatches(LeaderContext context, RoundPlanner planner, PageStore store, RecordService records) {
     this.context = context;
@@ -35,10 +39,15 @@ final class LogBatches {
     pool.getCredit().setPagesInFlight(Source.STORE, log::getPagesInFlight);
   }
 
+  /** Sets the floor of the next batch from earlier rounds, so it shows nothing of that batch. */
+  void updateFloor(double meanRecordsPerRound) {
+    floorPages = planner.planLogFloor(meanRecordsPerRound, meanRootPages);
+  }
+
   boolean canSendBatch() {
     return providers.isWritable()
-        && log.findCapacity() > 0
-        && pool.getCredit().countFreePages(Source.STORE) >= RequestSizes.GROUP_PAGES;
+        && log.findCapacity(floorPages) > 0
+        && pool.getCredit().countFreePages(Source.STORE) >= floorPages;
   }
 
   /**
@@ -56,19 +65,27 @@ final class LogBatches {
 
   /** Returns whether the waiting stores fill a batch's floor. */
   boolean needsNoCover() {
-    return stores.estimatePages() >= RequestSizes.GROUP_PAGES;
+    return stores.estimatePages() >= floorPages;
   }
 
   void sendBatch() {
+    int storePages = stores.estimatePages();
+    // Skips repetitions, whose effect on the floor would show whether a failed batch held stores.
+    if (!log.isRepeatDue()) {
+      double rootPages = Math.sqrt(Math.min(storePages, RequestSizes.FULL_REQUEST_PAGES));
+      meanRootPages += (rootPages - meanRootPages) / VOLUME_SMOOTHING;
+    }
     LogPlan plan =
         planner.planLogBatch(
             new LogPlan.Inputs(
-                log.findCapacity(),
+                log.findCapacity(floorPages),
                 pool.getCredit().countFreePages(Source.STORE),
-                stores.estimatePages()));
+                storePages,
+                floorPages));
     var packer = new StorePacker(context.pageCapacity, plan.maxPages());
     stores.fillPages(packer, plan.fragmentQuota());
-    List<PageDraft> pages = packer.finishPages(plan.minPages());
+    List<PageDraft> pages =
+        packer.finishPages(plan.minPages(), count -> planner.planLogPages(plan, count));
     // A provider can make a batch fail, so only its repetition advances the pool's clock.
     log.writeBatch(pages, isDurable -> pool.onPagesRetired(isDurable ? pages.size() : 0));
   }

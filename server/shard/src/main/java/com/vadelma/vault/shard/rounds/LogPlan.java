@@ -15,6 +15,7 @@ public record LogPlan(int minPages, int maxPages, IntUnaryOperator fragmentQuota
    * @param freeSlots those of the log extent
    * @param freePoolPages the shuffle pool's credit for stores
    * @param storePages the pages that one entry of each waiting store would fill
+   * @param floorPages the result of {@link RoundPlanner#planLogFloor}; at most {@code freeSlots}
    */
-  public record Inputs(int freeSlots, int freePoolPages, int storePages) {}
+  public record Inputs(int freeSlots, int freePoolPages, int storePages, int floorPages) {}
 }

@@ -4,6 +4,7 @@ import static com.vadelma.vault.shard.core.RequestSizes.BULK_FLOOR_PAGES;
 import static com.vadelma.vault.shard.core.RequestSizes.FULL_REQUEST_PAGES;
 import static com.vadelma.vault.shard.core.RequestSizes.GROUP_PAGES;
 import static com.vadelma.vault.shard.core.RequestSizes.MAX_FRAGMENTS_PER_ROUND;
+import static com.vadelma.vault.shard.core.RequestSizes.MAX_LOG_FLOOR_PAGES;
 import static com.vadelma.vault.shard.core.RequestSizes.MAX_REQUEST_PAGES;
 
 import com.vadelma.vault.common.Membership;
@@ -75,6 +76,29 @@ public class RoundPlanner {
   }
 
   /**
+   * Returns the least pages of a log batch. The pairs of fragments in a batch grow with its stored
+   * pages, and all its pairs with the square of its size. So a floor that follows the square root
+   * of the stored pages keeps the fraction of pairs that hold one record small at every load.
+   *
+   * <p>A quiet shard's floor is constant, or it would show which earlier rounds held a store.
+   *
+   * @param meanRootPages the mean square root of the pages that stores filled in recent batches
+   */
+  public int planLogFloor(double meanRecordsPerRound, double meanRootPages) {
+    return isQuiet(meanRecordsPerRound)
+        ? GROUP_PAGES
+        : Math.clamp(GROUP_PAGES * Math.round(meanRootPages), GROUP_PAGES, MAX_LOG_FLOOR_PAGES);
+  }
+
+  /**
+   * Returns the size of a log batch that has {@code pageCount} pages so far. It is in whole groups,
+   * since a batch just above its floor would stand out as one with many fragments and no cover.
+   */
+  public int planLogPages(LogPlan plan, int pageCount) {
+    return Math.min(plan.maxPages(), RequestSizes.roundUpToGroups(pageCount));
+  }
+
+  /**
    * Plans a batch whose floor hides a record of a few fragments, and over which larger ones are
    * spread.
    */
@@ -84,9 +108,10 @@ public class RoundPlanner {
         Math.clamp(
             inputs.freePoolPages() - (long) RESERVED_STORE_PAGES, spreadQuota, FULL_REQUEST_PAGES);
     return new LogPlan(
-        GROUP_PAGES,
+        inputs.floorPages(),
         Math.min(
-            inputs.freeSlots(), Math.clamp(inputs.freePoolPages(), GROUP_PAGES, MAX_REQUEST_PAGES)),
+            inputs.freeSlots(),
+            Math.clamp(inputs.freePoolPages(), inputs.floorPages(), MAX_REQUEST_PAGES)),
         fragmentCount -> {
           if (fragmentCount <= MAX_FRAGMENTS_PER_ROUND) {
             return fragmentCount;

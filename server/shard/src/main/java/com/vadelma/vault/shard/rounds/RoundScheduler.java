@@ -148,6 +148,7 @@ public final class RoundScheduler {
       readPacer.recordEvent(context.roundDelay.getNanos());
     }
     meanRecordsPerRound += (recordCount - meanRecordsPerRound) / LOAD_SMOOTHING;
+    batches.updateFloor(meanRecordsPerRound);
     return true;
   }
 

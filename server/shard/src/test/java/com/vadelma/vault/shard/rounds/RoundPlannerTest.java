@@ -83,10 +83,36 @@ class RoundPlannerTest {
           """)
   void logBatchTakesSmallRecordsWholeAndSpreadsLargerOnes(
       int freeSlots, int credit, int storePages, int fragments, int maxPages, int quota) {
-    LogPlan plan = planner.planLogBatch(new LogPlan.Inputs(freeSlots, credit, storePages));
+    LogPlan plan = planner.planLogBatch(new LogPlan.Inputs(freeSlots, credit, storePages, 8));
     assertThat(plan.minPages()).isEqualTo(8);
     assertThat(plan.maxPages()).isEqualTo(maxPages);
     assertThat(plan.fragmentQuota().applyAsInt(fragments)).isEqualTo(quota);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          records per round, mean root of pages, floor
+          1,                 2,                  8
+          5,                 0,                  8
+          5,                 1.4,                8
+          5,                 1.6,                16
+          30,                3,                  24
+          100,               8,                  32
+          """)
+  void logFloorOfABusyShardFollowsTheRootOfItsVolume(
+      double recordsPerRound, double meanRootPages, int floorPages) {
+    assertThat(planner.planLogFloor(recordsPerRound, meanRootPages)).isEqualTo(floorPages);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256, 16, 16", "256, 17, 24", "20, 17, 20"})
+  void logBatchHasWholeGroupsAsFarAsItsExtentAllows(int freeSlots, int usedPages, int pageCount) {
+    LogPlan plan = planner.planLogBatch(new LogPlan.Inputs(freeSlots, 1000, usedPages, 16));
+    assertThat(plan.minPages()).isEqualTo(16);
+    assertThat(planner.planLogPages(plan, usedPages)).isEqualTo(pageCount);
   }
 
   @ParameterizedTest

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class ControlPlanner extends RoundPlanner {
   private final Set<Mechanism> disabled;
   private final boolean hasFloor;
+  private final boolean padsLogBatches;
   private final boolean spreadsFragments;
 
   ControlPlanner(Set<Mechanism> disabled) {
 
     this.disabled = disabled;
     hasFloor = !disabled.contains(Mechanism.ROUND_FLOOR);
+    padsLogBatches = hasFloor && !disabled.contains(Mechanism.LOG_PADDING);
     spreadsFragments = !disabled.contains(Mechanism.FRAGMENT_SPREADING);
   }
 
@@ -46,6 +48,16 @@ final class ControlPlanner extends RoundPlanner {
     return hasFloor
         && !disabled.contains(Mechanism.STORE_COVER)
         && super.hidesOperationType(meanRecordsPerRound);
+  }
+
+  @Override
+  public int planLogFloor(double meanRecordsPerRound, double meanRootPages) {
+    return super.planLogFloor(meanRecordsPerRound, padsLogBatches ? meanRootPages : 0);
+  }
+
+  @Override
+  public int planLogPages(LogPlan plan, int pageCount) {
+    return padsLogBatches ? super.planLogPages(plan, pageCount) : pageCount;
   }
 
   @Override

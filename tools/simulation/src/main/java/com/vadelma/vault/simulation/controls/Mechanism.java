@@ -17,6 +17,8 @@ public enum Mechanism {
   PAD_POOL,
   /** Fills each read round and log batch to 8 pages with cover traffic. */
   ROUND_FLOOR,
+  /** Raises the floor of a busy shard's log batches, and fills them to whole groups of 8 pages. */
+  LOG_PADDING,
   /** Makes a quiet shard send both a log batch and a read round, for a store or a miss. */
   STORE_COVER,
   /** Sorts each request by label. */

@@ -37,7 +37,7 @@ final class LogExtents {
   /** An extent takes the shuffle pool's longest delay divided by this. */
   private static final int EXTENTS_PER_WINDOW = 32;
 
-  private static final int MIN_EXTENT_SLOTS = 4 * RequestSizes.GROUP_PAGES;
+  private static final int MIN_EXTENT_SLOTS = RequestSizes.MAX_LOG_FLOOR_PAGES;
 
   /** Extents that are released together cost each node only one deletion. */
   private static final int RELEASE_BATCH_EXTENTS = EXTENTS_PER_WINDOW / 2;
@@ -153,14 +153,19 @@ final class LogExtents {
 
   /** Returns the extent for the next batch, or null until one is ready. */
   @Nullable OpenExtent findExtent() {
-    OpenExtent fast = rotateToExtent(open -> isBelowCap(open) && isFast(open));
-    return fast != null ? fast : rotateToExtent(this::isBelowCap);
+    return findExtent(RequestSizes.GROUP_PAGES);
+  }
+
+  /** Like {@link #findExtent()}, and closes those before it with under {@code minFreeSlots}. */
+  @Nullable OpenExtent findExtent(int minFreeSlots) {
+    OpenExtent fast = rotateToExtent(minFreeSlots, open -> isBelowCap(open) && isFast(open));
+    return fast != null ? fast : rotateToExtent(minFreeSlots, this::isBelowCap);
   }
 
   /** Moves extents to the tail until the head satisfies {@code condition}; null if none does. */
-  private @Nullable OpenExtent rotateToExtent(Predicate<OpenExtent> condition) {
+  private @Nullable OpenExtent rotateToExtent(int minFreeSlots, Predicate<OpenExtent> condition) {
     for (int count = readyExtents.size(); count > 0; count--) {
-      OpenExtent head = allocator.findExtent(readyExtents, RequestSizes.GROUP_PAGES);
+      OpenExtent head = allocator.findExtent(readyExtents, minFreeSlots);
       if (head == null || condition.test(head)) {
         return head;
       }

@@ -6,6 +6,7 @@ import com.vadelma.vault.shard.core.DirectoryBackup;
 import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import com.vadelma.vault.shard.store.pages.BatchSender.SentBatch;
@@ -65,7 +66,12 @@ public final class WriteAheadLog {
 
   /** Returns the most pages that the next batch can have; 0 until an extent is ready. */
   public int findCapacity() {
-    OpenExtent target = extents.findExtent();
+    return findCapacity(RequestSizes.GROUP_PAGES);
+  }
+
+  /** Like {@link #findCapacity()}, but gives up a rest of an extent under {@code floorPages}. */
+  public int findCapacity(int floorPages) {
+    OpenExtent target = extents.findExtent(floorPages);
     return target == null ? 0 : target.getFreeSlots();
   }
 
