@@ -194,6 +194,8 @@ final class Criteria {
           createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.29),
           createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.29, Mechanism.DECOY_READS),
           createLoadRow(RETIRED_LABELS, Scale.SMALL, WORST_LOAD, 0.12),
+          createLoadRow(LOG_FRAGMENTS, Scale.SMALL, 30, 0.05),
+          createLoadRow(LOG_FRAGMENTS, Scale.SMALL, 30, 0.05, Mechanism.LOG_PADDING),
           new Row(
               REFILLED_LABELS,
               new Experiment(Workload.REFILL, Scale.SMALL, Set.of(), WORST_LOAD),
@@ -240,18 +242,13 @@ final class Criteria {
         .toList();
   }
 
-  /**
-   * Returns the rows of {@link BayesAttacker}. A shard of 200,000 records has too few accesses of
-   * charts to hide one among them, so it has no row for naming one.
-   */
+  /** Returns the rows of {@link BayesAttacker}. */
   static List<Row> listTracedRows(Scale scale) {
     var rows = new ArrayList<Row>();
     for (int load : List.of(1, 5, 30, 100)) {
       var experiment = new Experiment(Workload.TRACED, scale, Set.of(), load);
       rows.addAll(createConfirmationRows(experiment));
-      if (scale != Scale.FULL) {
-        rows.add(new Row(LinkingTest.CHART_LINKING, experiment, 0.02));
-      }
+      rows.add(new Row(LinkingTest.CHART_LINKING, experiment, 0.02));
     }
     return rows;
   }
@@ -305,6 +302,7 @@ final class Criteria {
         rows.add(new Row(STORE_DETAILS, experiment, 0.10));
         rows.add(new Row(LOG_VERSIONS, experiment, 0.05));
         rows.add(new Row(LOG_RELOCATION, experiment, 0.03));
+        rows.add(new Row(LOG_FRAGMENTS, experiment, 0.05));
         rows.add(new Row(LOG_LABELS, experiment, 0.05));
       }
       var refill = new Experiment(Workload.REFILL, Scale.FULL, Set.of(), load);

@@ -22,6 +22,7 @@ final class KnownFetch {
   private static final int MAX_GAP_ROUNDS = 8;
 
   final int firstRound;
+  private final int lastRound;
 
   /** The rounds since the previous store or miss. */
   final int interval;
@@ -37,6 +38,7 @@ final class KnownFetch {
   /** Takes the {@code misses} in order of rounds. Each must have a previous access. */
   private KnownFetch(ProviderView view, List<Access> misses) {
     firstRound = misses.getFirst().round();
+    lastRound = misses.getLast().round();
     Access previous =
         misses.stream()
             .map(miss -> requireNonNull(miss.previous()))
@@ -45,7 +47,7 @@ final class KnownFetch {
     interval = firstRound - previous.round();
     followsStore = previous.isStore();
     List<Read> reads =
-        IntStream.rangeClosed(firstRound, misses.getLast().round())
+        IntStream.rangeClosed(firstRound, lastRound)
             .boxed()
             .flatMap(round -> view.getReads(round).stream())
             .toList();
@@ -54,6 +56,11 @@ final class KnownFetch {
       ProviderView.Item item = reads.get(index).item;
       correctReads.set(index, misses.stream().anyMatch(miss -> item.holdsRecord(miss.record())));
     }
+  }
+
+  /** Returns whether the two fetches have a round in common, and so some of their reads. */
+  boolean overlapsFetch(KnownFetch other) {
+    return firstRound <= other.lastRound && other.firstRound <= lastRound;
   }
 
   /** Returns the fetches of records outside charts, the shortest interval first. */

@@ -204,7 +204,7 @@ final class LikelihoodTests {
   /**
    * Draws a fetch of about the same time, which the provider knows. After a bulk load, the ages of
    * any round's cover give away that time, and would tell a query from a fetch of another time
-   * whatever its record. A fetch of the same round has the query's reads, so it is excluded.
+   * whatever its record. A fetch that overlaps the query has some of its reads, so it is excluded.
    */
   private KnownFetch drawOtherFetch(KnownFetch query) {
     int index = Collections.binarySearch(fetchesByRound, query, ROUND_ORDER);
@@ -215,7 +215,7 @@ final class LikelihoodTests {
     int start = Math.max(0, index - neighborCount);
     int end = Math.min(fetchesByRound.size(), index + neighborCount + 1);
     return Stream.generate(() -> fetchesByRound.get(random.nextInt(start, end)))
-        .filter(other -> other.firstRound != query.firstRound)
+        .filter(other -> !other.overlapsFetch(query))
         .findFirst()
         .orElseThrow();
   }

@@ -83,6 +83,10 @@ final class TraceRun {
   }
 
   RunResult runTests(Collection<LinkingTest> tests) {
+    return runTests(tests, MIN_CHART_SAMPLES);
+  }
+
+  RunResult runTests(Collection<LinkingTest> tests, int minChartSamples) {
     int periodOperations =
         (int)
             (experiment.getPeriodFraction()
@@ -94,7 +98,9 @@ final class TraceRun {
     trace.firstRound = trace.getRoundCount() + 1;
     TraceRecorder.PageCounts before = recorder.getPageCounts();
     Histogram latencies = client.runOperations(periodOperations);
-    for (int step = 0; !tests.stream().allMatch(this::hasEnoughSamples); step++) {
+    for (int step = 0;
+        !tests.stream().allMatch(test -> hasEnoughSamples(test, minChartSamples));
+        step++) {
       if (step == MAX_PERIODS * STEPS_PER_PERIOD) {
         throw new IllegalStateException("too few cache misses in " + MAX_PERIODS + " periods");
       }
@@ -105,10 +111,10 @@ final class TraceRun {
     return new RunResult(scores, List.of(), computeCost(before, latencies));
   }
 
-  private boolean hasEnoughSamples(LinkingTest test) {
+  private boolean hasEnoughSamples(LinkingTest test, int minChartSamples) {
     boolean scoresCharts = test != LinkingTest.BAYES_FETCH;
     return PROVIDER_COUNT * BayesAttacker.listQueries(recorder.trace, scoresCharts).size()
-        >= (scoresCharts ? MIN_CHART_SAMPLES : MIN_RECORD_SAMPLES);
+        >= (scoresCharts ? minChartSamples : MIN_RECORD_SAMPLES);
   }
 
   /** The providers discard the backup and the shares that were read, so neither is counted. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,22 +20,25 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The linking tests that exceed their limit or chance on the production shard code, in virtual
- * time. {@link BayesAttackerTest} has the controls of the two tests of charts.
+ * The linking tests that exceed chance on the production shard code, on its smallest shard in
+ * virtual time, and others that share their runs. {@link BayesAttackerTest} has the controls of the
+ * tests of charts.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class KnownLeaksTest {
-  /** Enables the tests of charts, whose run on 200,000 records takes several minutes. */
-  private static final String CHARTS_PROPERTY = "leakage.includesCharts";
+  /** At 1% false positives, chance plus three standard errors is then about 0.03. */
+  private static final int CHART_SAMPLE_COUNT = 200;
+
+  /** The probability that a normal variable exceeds its mean by three standard errors. */
+  private static final double SIGNIFICANCE_LEVEL = 0.00135;
 
   private static final long SEED = 1;
   private static final Experiment BUSY = new Experiment(Workload.BUSY, Scale.SMALL, Set.of(), 30);
   private static final Experiment TRACED =
-      new Experiment(Workload.TRACED, Scale.FULL, Set.of(), 30);
+      new Experiment(Workload.TRACED, Scale.SMALL, Set.of(), 30);
 
   private final Map<LinkingTest, Score> scores = new EnumMap<>(LinkingTest.class);
   private Score shuffledFragmentScore = Score.TOO_FEW_SAMPLES;
@@ -45,23 +49,31 @@ class KnownLeaksTest {
     for (LinkingTest test : List.of(LinkingTest.LOG_FRAGMENTS, LinkingTest.TWO_TIMES)) {
       scores.put(test, test.function.apply(run));
     }
-    shuffleLogPages(run);
-    shuffledFragmentScore = LinkingTest.LOG_FRAGMENTS.function.apply(run);
+    List<List<GroundTruth.Entry>> pages = listLogPages(run);
+    shufflePages(pages, run.random());
+    Score shuffled = LinkingTest.LOG_FRAGMENTS.function.apply(run);
+    shuffledFragmentScore =
+        new Score(shuffled.success(), computeFragmentPairRate(pages), shuffled.guessCount());
+    scores.putAll(
+        new TraceRun(TRACED, createSettings(TRACED), SEED)
+            .runTests(
+                List.of(LinkingTest.BAYES_CHART_LENIENT, LinkingTest.CHART_LINKING),
+                CHART_SAMPLE_COUNT)
+            .scores());
   }
 
   @Test
-  @ExpectedFailure(issue = "U1", message = "success rate of LOG_FRAGMENTS")
   void twoLabelsOfALogBatchAreNotLinked() {
     assertWithinLimit(LinkingTest.LOG_FRAGMENTS, 0.05);
   }
 
-  /**
-   * Chance gives about 0.05 hits in 500 guesses, and one hit exceeds three standard errors. The
-   * limit is therefore a Poisson bound of 5 hits.
-   */
+  /** Chance gives less than one hit, for which the suite's normal approximation does not hold. */
   @Test
   void shuffledLogPagesAreLinkedByChance() {
-    assertWithinLimit(LinkingTest.LOG_FRAGMENTS, shuffledFragmentScore, 0.01);
+    assertWithinLimit(
+        LinkingTest.LOG_FRAGMENTS,
+        shuffledFragmentScore,
+        computePoissonLimit(shuffledFragmentScore));
   }
 
   @Test
@@ -80,28 +92,15 @@ class KnownLeaksTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = CHARTS_PROPERTY, matches = "true")
-  @ExpectedFailure(issue = "U4", message = "success rate of BAYES_CHART")
+  @ExpectedFailure(issue = "U4", message = "success rate of BAYES_CHART_LENIENT")
   void fetchOfAChartIsConfirmedByChance() {
-    scoreCharts();
-    assertWithinLimit(LinkingTest.BAYES_CHART, Criteria.CHANCE_LIMIT);
+    assertWithinLimit(LinkingTest.BAYES_CHART_LENIENT, Criteria.CHANCE_LIMIT);
   }
 
   @Test
-  @EnabledIfSystemProperty(named = CHARTS_PROPERTY, matches = "true")
   @ExpectedFailure(issue = "U4", message = "success rate of CHART_LINKING")
-  void previousAccessIsNamedWithinTheLimitOfLargeShards() {
-    scoreCharts();
-    assertWithinLimit(LinkingTest.CHART_LINKING, 0.02);
-  }
-
-  private void scoreCharts() {
-    if (!scores.containsKey(LinkingTest.BAYES_CHART)) {
-      scores.putAll(
-          new TraceRun(TRACED, createSettings(TRACED), SEED)
-              .runTests(List.of(LinkingTest.BAYES_CHART, LinkingTest.CHART_LINKING))
-              .scores());
-    }
+  void previousAccessOfAChartIsNamedByChance() {
+    assertWithinLimit(LinkingTest.CHART_LINKING, Criteria.CHANCE_LIMIT);
   }
 
   private void assertWithinLimit(LinkingTest test, double limit) {
@@ -143,19 +142,46 @@ class KnownLeaksTest {
         truth, view, view, List.of(), List.of(), scoredRounds, Map.of(), new Random(SEED));
   }
 
-  /** Permutes the ground truth among the log pages, which makes it independent of the batches. */
-  private static void shuffleLogPages(Observation run) {
-    List<List<GroundTruth.Entry>> pages =
-        run.listBatches(Request.Put.Stream.LOG).stream()
-            .flatMap(List::stream)
-            .map(ProviderView.Item::getEntries)
-            .filter(entries -> !entries.isEmpty())
-            .toList();
+  /** Returns the ground truth of each log page that is not empty. */
+  private static List<List<GroundTruth.Entry>> listLogPages(Observation run) {
+    return run.listBatches(Request.Put.Stream.LOG).stream()
+        .flatMap(List::stream)
+        .map(ProviderView.Item::getEntries)
+        .filter(entries -> !entries.isEmpty())
+        .toList();
+  }
+
+  /** Permutes the entries among {@code pages}, which makes them independent of the batches. */
+  private static void shufflePages(List<List<GroundTruth.Entry>> pages, Random random) {
     var contents = new ArrayList<>(pages.stream().map(List::copyOf).toList());
-    Collections.shuffle(contents, run.random());
+    Collections.shuffle(contents, random);
     for (List<GroundTruth.Entry> entries : pages) {
       entries.clear();
       entries.addAll(contents.removeLast());
     }
+  }
+
+  /** Returns the fraction of all pairs of {@code pages} that hold fragments of one version. */
+  private static double computeFragmentPairRate(List<List<GroundTruth.Entry>> pages) {
+    var countsByVersion = new HashMap<List<Long>, Integer>();
+    long pairCount = 0;
+    for (GroundTruth.Entry entry : pages.stream().flatMap(List::stream).toList()) {
+      pairCount +=
+          countsByVersion.merge(List.of(entry.record(), entry.version()), 1, Integer::sum) - 1;
+    }
+    return 2.0 * pairCount / pages.size() / (pages.size() - 1);
+  }
+
+  /** Returns the least success rate that chance exceeds with at most the significance level. */
+  private static double computePoissonLimit(Score score) {
+    double meanHits = score.chance() * score.guessCount();
+    double probability = Math.exp(-meanHits);
+    double tailProbability = 1 - probability;
+    int hitCount = 0;
+    while (tailProbability > SIGNIFICANCE_LEVEL) {
+      probability *= meanHits / ++hitCount;
+      tailProbability -= probability;
+    }
+    return (double) hitCount / score.guessCount();
   }
 }

@@ -76,6 +76,16 @@ class KnownTimeTestsTest {
         .isGreaterThan(0.8);
   }
 
+  /** The next chart starts in the round with 31 of a chart's reads, so it is no null sample. */
+  @Test
+  void chartIsConfirmedIfItsFetchOverlapsAnother() throws IOException {
+    Observation run =
+        new SyntheticTrace(WritePath.DIRECT, CHART_COUNT, RECORDS_PER_CHART, 1)
+            .createObservation(directory);
+
+    assertThat(measureLeak(CHART_CONFIRMATION, run).success()).isGreaterThan(0.8);
+  }
+
   @Test
   void chartIsConfirmedAtTheFalsePositiveRateIfItsPutsAreIndependent() throws IOException {
     Score score = measureNoLeak(CHART_CONFIRMATION, observeCharts(WritePath.INDEPENDENT_FLUSH));

@@ -56,11 +56,18 @@ final class SyntheticTrace {
   private final List<Round> rounds = Stream.generate(Round::new).limit(ROUND_COUNT).toList();
   private final Map<Long, Integer> chartsByRecord = new HashMap<>();
   private final WritePath writePath;
+  private final int readLagRounds;
   private long timeMicros;
 
   /** Stores and later fetches {@code fetchCount} single records, or charts if they have several. */
   SyntheticTrace(WritePath writePath, int fetchCount, int recordsPerFetch) {
+    this(writePath, fetchCount, recordsPerFetch, 0);
+  }
+
+  /** A chart's records after the first are read {@code readLagRounds} after its first. */
+  SyntheticTrace(WritePath writePath, int fetchCount, int recordsPerFetch, int readLagRounds) {
     this.writePath = writePath;
+    this.readLagRounds = readLagRounds;
     for (int fetch = 0; fetch < fetchCount; fetch++) {
       addFetch(fetch, 2 * PERIOD_ROUNDS + fetch, recordsPerFetch);
     }
@@ -114,8 +121,9 @@ final class SyntheticTrace {
                 writePage(storeRound + random.nextInt(MAX_FLUSH_DELAY_ROUNDS), tag, true);
             case INDEPENDENT_FLUSH -> writePage(fetchRound - drawAge(), tag, true);
           };
-      reading.readLabels.add(label);
-      reading.events.add(writer -> writer.onPageRead(0, label, List.of(tag), false));
+      Round labelRound = index == 0 ? reading : rounds.get(fetchRound + readLagRounds);
+      labelRound.readLabels.add(label);
+      labelRound.events.add(writer -> writer.onPageRead(0, label, List.of(tag), false));
     }
     for (int index = 1; index < LABELS_PER_REQUEST; index++) {
       rounds.get(storeRound).storeLabels.add(random.nextLong());
