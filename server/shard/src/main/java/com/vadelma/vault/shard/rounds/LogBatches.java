@@ -42,11 +42,12 @@ final class LogBatches {
   /** Sets the floor of the next batch from earlier rounds, so it shows nothing of that batch. */
   void updateFloor(double meanRecordsPerRound) {
     floorPages = planner.planLogFloor(meanRecordsPerRound, meanRootPages);
+    log.setFloorPages(floorPages);
   }
 
   boolean canSendBatch() {
     return providers.isWritable()
-        && log.findCapacity(floorPages) > 0
+        && log.findCapacity() > 0
         && pool.getCredit().countFreePages(Source.STORE) >= floorPages;
   }
 
@@ -78,7 +79,7 @@ final class LogBatches {
     LogPlan plan =
         planner.planLogBatch(
             new LogPlan.Inputs(
-                log.findCapacity(floorPages),
+                log.findCapacity(),
                 pool.getCredit().countFreePages(Source.STORE),
                 storePages,
                 floorPages));

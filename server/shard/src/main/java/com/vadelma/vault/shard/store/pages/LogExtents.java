@@ -39,6 +39,12 @@ final class LogExtents {
 
   private static final int MIN_EXTENT_SLOTS = RequestSizes.MAX_LOG_FLOOR_PAGES;
 
+  /** Above the lowest floor, the smallest extents grow to this fraction of the longest delay. */
+  private static final int BUSY_EXTENTS_PER_WINDOW = 8;
+
+  /** They grow to at most two batches of the highest floor. */
+  private static final int BUSY_EXTENT_SLOTS = 2 * RequestSizes.MAX_LOG_FLOOR_PAGES;
+
   /** Extents that are released together cost each node only one deletion. */
   private static final int RELEASE_BATCH_EXTENTS = EXTENTS_PER_WINDOW / 2;
 
@@ -64,6 +70,7 @@ final class LogExtents {
   /** By closing provider, the extents whose opening or pads are under way. */
   private final int[] preparingCounts = new int[Membership.PROVIDER_COUNT];
 
+  private int floorPages = RequestSizes.GROUP_PAGES;
   private int nextProvider;
   private int uncommittedReleases;
   private long releaseNanos;
@@ -89,6 +96,10 @@ final class LogExtents {
     releaseNanos = context.nanoTime();
     scanNanos = releaseNanos - MAX_RELEASE_DELAY_NANOS;
     nextProvider = context.random.nextInt(Membership.PROVIDER_COUNT);
+  }
+
+  void setFloorPages(int floorPages) {
+    this.floorPages = floorPages;
   }
 
   /** Proposes new extents until enough are ready, as far as the budget allows. */
@@ -119,11 +130,13 @@ final class LogExtents {
   }
 
   private int computeCapacity() {
+    int delayPages = context.computeMaxPoolDelay();
+    int minSlots =
+        floorPages > RequestSizes.GROUP_PAGES
+            ? Math.clamp(delayPages / BUSY_EXTENTS_PER_WINDOW, MIN_EXTENT_SLOTS, BUSY_EXTENT_SLOTS)
+            : MIN_EXTENT_SLOTS;
     return RequestSizes.roundUpToGroups(
-        Math.clamp(
-            context.computeMaxPoolDelay() / EXTENTS_PER_WINDOW,
-            MIN_EXTENT_SLOTS,
-            RequestSizes.MAX_FLUSH_SLOTS));
+        Math.clamp(delayPages / EXTENTS_PER_WINDOW, minSlots, RequestSizes.MAX_FLUSH_SLOTS));
   }
 
   /** Writes the pads of the opened extents, as far as the write window allows. */
@@ -153,19 +166,14 @@ final class LogExtents {
 
   /** Returns the extent for the next batch, or null until one is ready. */
   @Nullable OpenExtent findExtent() {
-    return findExtent(RequestSizes.GROUP_PAGES);
-  }
-
-  /** Like {@link #findExtent()}, and closes those before it with under {@code minFreeSlots}. */
-  @Nullable OpenExtent findExtent(int minFreeSlots) {
-    OpenExtent fast = rotateToExtent(minFreeSlots, open -> isBelowCap(open) && isFast(open));
-    return fast != null ? fast : rotateToExtent(minFreeSlots, this::isBelowCap);
+    OpenExtent fast = rotateToExtent(open -> isBelowCap(open) && isFast(open));
+    return fast != null ? fast : rotateToExtent(this::isBelowCap);
   }
 
   /** Moves extents to the tail until the head satisfies {@code condition}; null if none does. */
-  private @Nullable OpenExtent rotateToExtent(int minFreeSlots, Predicate<OpenExtent> condition) {
+  private @Nullable OpenExtent rotateToExtent(Predicate<OpenExtent> condition) {
     for (int count = readyExtents.size(); count > 0; count--) {
-      OpenExtent head = allocator.findExtent(readyExtents, minFreeSlots);
+      OpenExtent head = allocator.findExtent(readyExtents, floorPages);
       if (head == null || condition.test(head)) {
         return head;
       }

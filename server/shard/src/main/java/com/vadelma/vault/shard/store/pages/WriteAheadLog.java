@@ -6,7 +6,6 @@ import com.vadelma.vault.shard.core.DirectoryBackup;
 import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
-import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import com.vadelma.vault.shard.store.pages.BatchSender.SentBatch;
@@ -64,14 +63,14 @@ public final class WriteAheadLog {
     return isRepeatDue;
   }
 
-  /** Returns the most pages that the next batch can have; 0 until an extent is ready. */
-  public int findCapacity() {
-    return findCapacity(RequestSizes.GROUP_PAGES);
+  /** Sets the least size of a batch. An extent with fewer free slots is closed. */
+  public void setFloorPages(int floorPages) {
+    extents.setFloorPages(floorPages);
   }
 
-  /** Like {@link #findCapacity()}, but gives up a rest of an extent under {@code floorPages}. */
-  public int findCapacity(int floorPages) {
-    OpenExtent target = extents.findExtent(floorPages);
+  /** Returns the most pages that the next batch can have; 0 until an extent is ready. */
+  public int findCapacity() {
+    OpenExtent target = extents.findExtent();
     return target == null ? 0 : target.getFreeSlots();
   }
 
