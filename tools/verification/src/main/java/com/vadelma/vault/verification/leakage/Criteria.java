@@ -214,7 +214,9 @@ final class Criteria {
           createLoadRow(RETIRED_LABELS, Scale.SMALL, 1, 0.12, Mechanism.STAGGERED_READS),
           createLoadRow(RETIRED_LABELS_TRAINED, Scale.SMALL, 1, 0.06),
           createLoadRow(RETIRED_LABELS_TRAINED, Scale.SMALL, 1, 0.06, Mechanism.STAGGERED_READS),
-          createLoadRow(RELOCATION, Scale.SMALL, 1, 0.03),
+          createLoadRow(RELOCATION, Scale.SMALL, 1, 0.018),
+          createLoadRow(
+              RELOCATION, Scale.SMALL, 1, 0.018, Mechanism.RELOCATION_FLOOR, Mechanism.PAD_POOL),
           createLoadRow(
               RELOCATION,
               Scale.SMALL,
