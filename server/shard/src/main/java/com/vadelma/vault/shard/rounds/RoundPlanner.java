@@ -107,11 +107,12 @@ public class RoundPlanner {
     int bulkQuota =
         Math.clamp(
             inputs.freePoolPages() - (long) RESERVED_STORE_PAGES, spreadQuota, FULL_REQUEST_PAGES);
+    int creditPages = Math.clamp(inputs.freePoolPages(), inputs.floorPages(), MAX_REQUEST_PAGES);
+    // Takes a rest of the extent that no later batch could use, or its pads would be wasted.
+    boolean takesExtent = inputs.freeSlots() - creditPages < inputs.floorPages();
     return new LogPlan(
         inputs.floorPages(),
-        Math.min(
-            inputs.freeSlots(),
-            Math.clamp(inputs.freePoolPages(), inputs.floorPages(), MAX_REQUEST_PAGES)),
+        takesExtent ? Math.min(inputs.freeSlots(), MAX_REQUEST_PAGES) : creditPages,
         fragmentCount -> {
           if (fragmentCount <= MAX_FRAGMENTS_PER_ROUND) {
             return fragmentCount;
