@@ -13,8 +13,9 @@ excuses only the wrong case.
 | `ClusterGrowthTest` (9bccc550) | Confirmed | Only a node's repeated put of a document's label is dropped. It concerns no record, and `DocumentCipherTest` shows that the bytes are equal. |
 | Mutation 4 (90883785) | Confirmed | No check changed. The added rule ends 19 of 20 seeds first; without it, 2 of 20 fail by an original rule. |
 | The split's timeout (6caf98e9) | Confirmed | The 4 s were the load's setting and no promise. One attempt must succeed within the command line's 10 s. Why the call once took over 4 s is unknown. |
-| Null samples (b048b3ad), read only | Confirmed for records; **open for charts** | The provider knows the time, so the null sample must share it. Only a neighbour with the same first round is excluded. One that overlaps a chart's later rounds has some of its reads, which can raise the threshold. |
-| Control of relocations (870b4e6b), read only | **Weaker control** | The product's row is unchanged. The control removes a third mechanism, so no row shows that the loss of the relocation floor and the pad pool alone is detected. |
+| Null samples (b048b3ad) | Confirmed for records; narrowed for charts | The provider knows the time, so the null sample must share it. A neighbour that overlaps any round of the query has some of its reads, and is now excluded. `KnownTimeTestsTest` has overlapping charts. |
+| Control of relocations (870b4e6b) | Restored | The control without the relocation floor and the pad pool is back, beside the other. It scores 0.024 to 0.052 on eight seeds, so the product's row has the stricter limit of 0.018, chosen after those results. |
+| `FailoverTest.refillDoesNotDelayFetches` | Replaced, not yet read | It failed if one of its fetches hit a record that was retired after the successor's last update: 1 of 10 other request sequences did, without log padding too. Only those fetches are excused, and such records must be under 3%. |
 | Popular records (43b96791), read only | Stricter | Three standard errors of all batches are a lower rate than those of a sample. |
 | `BatchGetTest` | Replaced | The old bound forbade the lookups that W5 needs for a 404. Body reads must be exactly 8, not at most 72, and lookups at most one for each id. |
 | `AdministrationTest` | Replaced | It expected service from two restarted gateways of three, which was H3. It checks both ways back: the third gateway and the override. |

@@ -3,6 +3,7 @@ package com.vadelma.vault.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import com.vadelma.vault.bench.KeyChooser;
 import com.vadelma.vault.bench.MixedTraffic;
@@ -15,6 +16,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.records.PoolCopy;
 import com.vadelma.vault.shard.records.PoolRefill;
 import com.vadelma.vault.shard.records.PoolReplicator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,9 +26,12 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** One shard behind a {@link LimitedLink} in virtual time, with open-loop fetches and stores. */
 final class FailoverFixture {
@@ -207,12 +212,28 @@ final class FailoverFixture {
 
   Results sendOperations(int rate, int seconds, double fetchShare) {
     var results = new Results();
+    sendOperations(
+        rate, seconds, fetchShare, (index, isFetch) -> sendOperation(index, isFetch, results));
+    return results;
+  }
+
+  /** Gives {@code sender} each operation's record index, and whether it is a fetch. */
+  void sendOperations(
+      int rate, int seconds, double fetchShare, BiConsumer<Integer, Boolean> sender) {
     for (int count = 0; count < rate * seconds; count++) {
       events.runFor((long) (random.nextExponential() * SECONDS.toNanos(1) / rate));
-      sendOperation(
-          keys.drawIndex(events.getNowNanos()), random.nextDouble() < fetchShare, results);
+      sender.accept(keys.drawIndex(events.getNowNanos()), random.nextDouble() < fetchShare);
     }
-    return results;
+  }
+
+  /** Returns the indexes of the records that are in neither an unread page nor the pool's copy. */
+  Set<Integer> findUncopiedRecords() {
+    Set<RecordTag> copiedTags =
+        getLeaderState().getCopy().streamEntries().map(PoolCopy.Entry::tag).collect(toSet());
+    return IntStream.range(0, options.recordCount)
+        .filter(index -> !isInUnreadPage(index) && !copiedTags.contains(computeTag(index)))
+        .boxed()
+        .collect(toSet());
   }
 
   /** Starts clients that each send the next operation a round trip after an answer. */

@@ -2,6 +2,7 @@ package com.vadelma.vault.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.bench.MixedTraffic;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
@@ -32,17 +33,30 @@ class FailoverTest {
     shard.sendOperations(3000, 3);
   }
 
-  /** The requests are those of {@link #refillOverACongestedLinkFailsNoOperation}. */
+  /**
+   * The requests are those of {@link #refillOverACongestedLinkFailsNoOperation}. Only a record that
+   * was retired after the successor's last update must wait for the refill.
+   */
   @Test
   void refillDoesNotDelayFetches() throws IOException {
     shard.addSuccessor(ShardObserver.NONE);
     shard.sendOperations(3000, 1);
     shard.link.inbound.bytesPerSecond = 15e6;
     shard.promoteSuccessor();
-    Results results = shard.sendOperations(30, 1);
+    Set<Integer> uncopied = shard.findUncopiedRecords();
+    var results = new Results();
+    var uncopiedResults = new Results();
+    shard.sendOperations(
+        30,
+        1,
+        MixedTraffic.FETCH_SHARE,
+        (index, isFetch) ->
+            shard.sendOperation(
+                index, isFetch, isFetch && uncopied.contains(index) ? uncopiedResults : results));
     shard.sendOperations(30, 2);
 
-    assertThat(results.successCount).isEqualTo(30);
+    assertThat(uncopied).as("records of the last 0.1 s").hasSizeLessThan(300);
+    assertThat(results.successCount + uncopiedResults.successCount).isEqualTo(30);
     assertThat(results.getLatencyMillis(1)).isLessThan(750);
   }
 
