@@ -29,7 +29,7 @@ It reports damage if that directory has another extent under one of the newest's
 
 ## Cost
 
-A new cluster or child shard does not start while three providers each have two machines down. `recover` reports a false second history if two nodes of every provider
+A new cluster or child shard does not start while two providers each have two machines down. `recover` reports a false second history if two nodes of every provider
 return with a whole old state just before it runs.
 
 ## Attempts that failed
