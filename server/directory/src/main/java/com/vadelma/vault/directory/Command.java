@@ -62,10 +62,16 @@ public sealed interface Command {
   /** Adds consecutive pages to a log extent. They are retired at the end of their log entry. */
   record AddLogPages(long firstSlot, int pageCount) implements Command {}
 
+  /** Records that the log pages of {@code pages} do not advance the shuffle pool's clock. */
+  record MarkUncountedPages(AddLogPages pages) implements Placement {}
+
   /** Marks a page as read, and lifts its quarantine. */
   record RetirePage(long slot) implements Command {}
 
-  /** Marks a retired page as unreadable. */
+  /**
+   * Marks a retired page as unreadable. A dead page is rejected, and only gets a {@linkplain
+   * PageMarks mark}.
+   */
   record QuarantinePage(long slot) implements Command {}
 
   /** Adds a fragment of a version that a later {@link Store} publishes. */

@@ -103,16 +103,22 @@ public final class Directory {
   }
 
   /**
-   * Returns a snapshot of the digests of whole copies. It is the last part of a checkpoint or a
-   * full backup, where releases before 0.4.0 do not read it.
+   * Returns a snapshot of the digests of whole copies and the {@link PageMarks}. It is the last
+   * part of a checkpoint or a full backup, where releases before 0.4.0 do not read it.
    */
   public Snapshot createCopyDigestSnapshot() {
-    return CopyDigests.createSnapshot(pages);
+    Snapshot digests = CopyDigests.createSnapshot(pages);
+    Snapshot marks = pages.getMarks().createSnapshot();
+    return output -> {
+      digests.writeTo(output);
+      marks.writeTo(output);
+    };
   }
 
   /** Reads what {@link #createCopyDigestSnapshot} wrote, unless {@code input} is at its end. */
   public void readCopyDigests(DataInputStream input) throws IOException {
     CopyDigests.readSnapshot(input, pages);
+    pages.getMarks().readSnapshot(input);
   }
 
   /** Returns the contents of a full backup: the state, and then the digests of whole copies. */
@@ -274,6 +280,7 @@ public final class Directory {
       case Command.AddLogPads(long number) -> Result.of(pages.addLogPads(number));
       case Command.AddLogPages(long firstSlot, int pageCount) ->
           Result.of(pages.addLogPages(firstSlot, pageCount));
+      case Command.MarkUncountedPages mark -> Result.of(pages.markUncountedPages(mark.pages()));
       case RetirePage(long slot) -> Result.of(pages.retirePage(slot));
       case QuarantinePage(long slot) -> Result.of(pages.quarantinePage(slot));
       case StageFragment(RecordTag tag, long version, int index, long slot) ->

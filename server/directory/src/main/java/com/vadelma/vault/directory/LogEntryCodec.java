@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link Command.AddCopyDigest} has the type of {@link Command.AddBatch}, a slot count raised by
  * {@link Slots#MAX_EXTENT_SLOTS}, and the provider after the digest. Releases before 0.4.0 decode
- * that as a batch that fits no extent, and reject it.
+ * that as a batch that fits no extent, and reject it. {@link Command.MarkUncountedPages} is
+ * likewise an {@link Command.AddLogPages} with a raised count.
  *
  * <pre>
  * log entry:  format version (1) | term | epoch (8) | sequence | elapsed ms | [type (1) | fields]...
@@ -115,6 +116,7 @@ public final class LogEntryCodec {
               Command.AddPage _,
               Command.AddLogPads _,
               Command.AddLogPages _,
+              Command.MarkUncountedPages _,
               RetirePage _,
               QuarantinePage _,
               StageFragment _,
@@ -177,6 +179,8 @@ public final class LogEntryCodec {
               .writeNumber(slotCount)
               .writeBytes(digests);
       case Command.AddCopyDigest add -> writeCopyDigest(add);
+      case Command.MarkUncountedPages(Command.AddLogPages(long firstSlot, int pageCount)) ->
+          writeCommand(new Command.AddLogPages(firstSlot, Slots.MAX_EXTENT_SLOTS + pageCount));
       case RetirePage(long slot) -> writeByte(RETIRE_PAGE).writeDelta(slots, slot);
       case QuarantinePage(long slot) -> writeByte(QUARANTINE_PAGE).writeDelta(slots, slot);
       case StageFragment(RecordTag tag, long version, int index, long slot) ->
@@ -235,7 +239,7 @@ public final class LogEntryCodec {
       case OPEN_FIRST_FORMAT_EXTENT -> readOpenExtent(ExtentFormat.FIRST);
       case OPEN_EXTENT -> readOpenExtent(ExtentFormat.readFrom(buffer));
       case ADD_LOG_PADS -> new Command.AddLogPads(readNumber());
-      case ADD_LOG_PAGES -> new Command.AddLogPages(readDelta(slots), readInt());
+      case ADD_LOG_PAGES -> readLogPages();
       case ADVANCE_EXTENT -> new AdvanceExtent(readNumber(), STATES[readInt()]);
       case SET_REPLICAS -> new SetReplicas(readNumber(), readInt(), readInts());
       case DROP_PADS -> new DropPads(readNumber(), readInt());
@@ -292,6 +296,15 @@ public final class LogEntryCodec {
     bytes[bytes.length - 1] = (byte) add.provider();
     writeCommand(
         new Command.AddBatch(batch.firstSlot(), Slots.MAX_EXTENT_SLOTS + batch.slotCount(), bytes));
+  }
+
+  private Command readLogPages() {
+    long firstSlot = readDelta(slots);
+    int pageCount = readInt();
+    return pageCount <= Slots.MAX_EXTENT_SLOTS
+        ? new Command.AddLogPages(firstSlot, pageCount)
+        : new Command.MarkUncountedPages(
+            new Command.AddLogPages(firstSlot, pageCount - Slots.MAX_EXTENT_SLOTS));
   }
 
   private Command readBatch() {

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class PageTable {
   /** The log pages that the log entry being applied has added. */
   private final LongList newLogPages = new LongArrayList();
 
+  private final PageMarks marks = new PageMarks();
   private final ExtentTotals totals = new ExtentTotals();
   private final LayoutInterner interner = new LayoutInterner();
 
@@ -86,6 +88,10 @@ public final class PageTable {
     Extent data = dataExtents.findExtentFrom(number);
     Extent log = logExtents.findExtentFrom(number);
     return log == null || (data != null && data.getNumber() < log.getNumber()) ? data : log;
+  }
+
+  public PageMarks getMarks() {
+    return marks;
   }
 
   public ExtentTotals getTotals() {
@@ -235,6 +241,7 @@ public final class PageTable {
 
   private void removeExtent(Extent extent) {
     extents.remove(extent.getNumber());
+    marks.onExtentReleased(extent.getNumber());
     getListOf(extent).removeExtent(extent);
     countExtent(extent, -1);
   }
@@ -407,6 +414,14 @@ public final class PageTable {
     return true;
   }
 
+  /** Marks those of {@code pages} that this log entry has added, since only they are unread. */
+  boolean markUncountedPages(Command.AddLogPages pages) {
+    LongStream.range(pages.firstSlot(), pages.firstSlot() + pages.pageCount())
+        .filter(this::isUnreadPage)
+        .forEach(marks.uncountedPages::add);
+    return true;
+  }
+
   /** Ends a log entry. A log page is never read on demand, so it is retired at once. */
   void endLogEntry() {
     newLogPages.forEach(this::retirePage);
@@ -423,7 +438,10 @@ public final class PageTable {
       if (!hasLiveEntry(slot)) {
         addReferences(slot, -1);
       }
-    } else if (!endQuarantine(slot)) {
+    } else if (endQuarantine(slot)) {
+      marks.uncountedPages.add(slot);
+    } else {
+      marks.deadQuarantinedPages.remove(slot);
       return false;
     }
     addToWindow(slot);
@@ -443,6 +461,9 @@ public final class PageTable {
 
   boolean quarantinePage(long slot) {
     if (isUnreadPage(slot) || !hasLiveEntry(slot)) {
+      if (!isUnreadPage(slot) && isStoredPage(slot)) {
+        marks.deadQuarantinedPages.add(slot);
+      }
       return false;
     }
     if (quarantined.add(slot)) {
@@ -478,7 +499,9 @@ public final class PageTable {
     int offset = Slots.getOffset(slot);
     if (--extent.liveEntryCounts[offset] == 0 && !extent.isUnreadPage(offset)) {
       addReferences(slot, -1);
-      endQuarantine(slot);
+      if (endQuarantine(slot)) {
+        marks.deadQuarantinedPages.add(slot);
+      }
     }
   }
 
@@ -490,6 +513,7 @@ public final class PageTable {
   }
 
   private void countWindowRemoval(long slot) {
+    marks.uncountedPages.remove(slot);
     Extent extent = findExtent(Slots.getExtentNumber(slot));
     if (extent != null) {
       extent.recentlyRetiredCount--;

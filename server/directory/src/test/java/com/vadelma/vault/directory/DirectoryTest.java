@@ -266,6 +266,61 @@ class DirectoryTest {
   }
 
   @Test
+  void uncountedPagesSurviveABackupAndLeaveWithTheWindow() throws IOException {
+    storeInLog();
+    var pages = new Command.AddLogPages(LOG_PAGE + 2, 3);
+    applyCommands(0, pages, new Command.MarkUncountedPages(pages));
+    restoreFromBackup();
+    assertThat(directory.getPages().getMarks().getUncountedPageCount()).isEqualTo(3);
+
+    applyCommand(new Relocate(TAG, 1, WHOLE, getPage(0)));
+
+    assertThat(directory.getPages().getMarks().getUncountedPageCount()).isZero();
+  }
+
+  /** Releases before 0.4.0 decode {@link Command.MarkUncountedPages} as this command. */
+  @Test
+  void logPagesBeyondTheLargestExtentAreRejected() {
+    storeInLog();
+
+    assertThat(applyCommand(new Command.AddLogPages(LOG_PAGE + 2, Slots.MAX_EXTENT_SLOTS + 3)))
+        .isEqualTo(Status.REJECTED);
+    assertThat(directory.getPages().findExtent(LOG_EXTENT).getPageCount()).isEqualTo(2);
+  }
+
+  @Test
+  void pageThatLeavesTheQuarantineIsUncounted() {
+    storeInLog();
+    applyCommand(new Command.QuarantinePage(LOG_PAGE));
+
+    applyCommand(new Command.RetirePage(LOG_PAGE));
+
+    assertThat(directory.getPages().getMarks().getUncountedPageCount()).isOne();
+  }
+
+  @Test
+  void deadQuarantinedPagesSurviveABackupUntilTheyAreReadOrReleased() throws IOException {
+    storeInLog();
+    applyCommands(
+        0,
+        new Command.QuarantinePage(LOG_PAGE),
+        new Command.QuarantinePage(LOG_PAGE + 1),
+        new Command.Delete(TAG, Precondition.NONE, null));
+    restoreFromBackup();
+    PageMarks marks = directory.getPages().getMarks();
+    assertThat(marks.getDeadQuarantinedPages()).containsExactly(LOG_PAGE, LOG_PAGE + 1);
+    assertThat(directory.getPages().getQuarantinedPages()).isEmpty();
+
+    applyCommand(new Command.RetirePage(LOG_PAGE));
+    assertThat(marks.getDeadQuarantinedPages()).containsExactly(LOG_PAGE + 1);
+
+    applyCommand(new AdvanceExtent(LOG_EXTENT, State.FENCED));
+    assertThat(applyCommand(new AdvanceExtent(LOG_EXTENT, State.RELEASED)))
+        .isEqualTo(Status.APPLIED);
+    assertThat(marks.getDeadQuarantinedPages()).isEmpty();
+  }
+
+  @Test
   void logPageTakesStoresOnlyInItsOwnLogEntry() throws IOException {
     storeInLog();
     restoreFromSnapshot();
@@ -350,6 +405,14 @@ class DirectoryTest {
     var bytes = new ByteArrayOutputStream();
     directory.createSnapshot().writeTo(new DataOutputStream(bytes));
     directory = new Directory(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+  }
+
+  private void restoreFromBackup() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    directory.createBackupSnapshot().writeTo(new DataOutputStream(bytes));
+    var input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
+    directory = new Directory(input);
+    directory.readCopyDigests(input);
   }
 
   private static long getPage(int offset) {

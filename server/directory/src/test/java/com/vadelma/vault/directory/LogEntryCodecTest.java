@@ -101,6 +101,7 @@ class LogEntryCodecTest {
                 slot, random.longs(4, slot - Integer.MAX_VALUE, slot + 1).toArray()),
             new Command.RetirePage(slot),
             new Command.QuarantinePage(slot),
+            new Command.MarkUncountedPages(new Command.AddLogPages(slot, 8)),
             new Command.StageFragment(tag, random.nextLong(), random.nextInt(), slot),
             new Command.AbortStore(random.nextLong()),
             new Command.Relocate(tag, random.nextLong(), random.nextInt(), slot),

@@ -36,6 +36,7 @@ class InducedLeakageTest implements ShardObserver {
   private static final String INHERITED_DELAY = "inherited fraction of the longest delay";
   private static final String SIMULTANEOUS_READS = "fraction of cover reads that are not staggered";
   private static final String LIVENESS_ADVANTAGE = "advantage in guessing that a page is live";
+  private static final String RETRY_AFTER_SWEEP = "retry of a share that the sweep has passed";
   private static final String EARLY_ENTRIES = "entries that leave the pool before their due time";
   private static final int RECORD_COUNT = 3000;
   private static final int LONG_DEADLINE_SECONDS = 86_400;
@@ -62,7 +63,7 @@ class InducedLeakageTest implements ShardObserver {
     WITHHELD_SHARES
   }
 
-  private record Page(List<Label> labels, List<EntryTruth> entries) {}
+  private record Page(List<Label> labels, List<EntryTruth> entries, boolean isLogPage) {}
 
   @Test
   @ExpectedFailure(issue = "U3", message = INHERITED_DELAY)
@@ -87,7 +88,6 @@ class InducedLeakageTest implements ShardObserver {
   }
 
   @Test
-  @ExpectedFailure(issue = "U3", message = LIVENESS_ADVANTAGE)
   void retriesOfANewLeaderHideDeadPages() {
     quarantinePages();
     shard.startLeading(leader);
@@ -98,6 +98,17 @@ class InducedLeakageTest implements ShardObserver {
   void retriesOfTheSameLeaderHideDeadPages() {
     quarantinePages();
     assertRetriesHideDeadPages();
+  }
+
+  @Test
+  @ExpectedFailure(issue = "U3", message = RETRY_AFTER_SWEEP)
+  void withheldShareOfADeadPageIsRequestedAfterTheSweep() {
+    assertWithheldShareIsStillRequested(false);
+  }
+
+  @Test
+  void withheldShareOfALivePageIsRequestedAfterTheSweep() {
+    assertWithheldShareIsStillRequested(true);
   }
 
   @Test
@@ -167,6 +178,29 @@ class InducedLeakageTest implements ShardObserver {
     return readNanos != null && readNanos.equals(readNanosByLabel.get(page.labels().get(1)));
   }
 
+  /** The sweep reaches the withheld share within the erasure deadline. */
+  private void assertWithheldShareIsStillRequested(boolean isLive) {
+    loadShard(SHORT_DEADLINE_SECONDS);
+    deleteRecords(RECORD_COUNT / 4);
+    Label label =
+        pagesBySlot.values().stream()
+            .filter(page -> !page.isLogPage() && isLive(page) == isLive)
+            .map(page -> page.labels().getFirst())
+            .filter(candidate -> !readNanosByLabel.containsKey(candidate))
+            .findFirst()
+            .orElseThrow();
+    withheldLabels.add(label);
+    shard.runFor(SECONDS.toNanos(SHORT_DEADLINE_SECONDS));
+    assertThat(readNanosByLabel.remove(label)).as("time of the sweep's read").isNotNull();
+    shard.runFor(SECONDS.toNanos(2));
+
+    assertThat(readNanosByLabel.containsKey(label)).as(RETRY_AFTER_SWEEP).isTrue();
+  }
+
+  private boolean isLive(Page page) {
+    return page.entries().stream().anyMatch(entry -> liveTags.contains(entry.tag()));
+  }
+
   private void quarantinePages() {
     loadShard(LONG_DEADLINE_SECONDS);
     deleteRecords(RECORD_COUNT / 4);
@@ -187,9 +221,7 @@ class InducedLeakageTest implements ShardObserver {
     for (Page page : pagesBySlot.values()) {
       Label label = page.labels().getFirst();
       if (withheldLabels.contains(label)) {
-        guesses.addGuess(
-            readNanosByLabel.containsKey(label),
-            page.entries().stream().anyMatch(entry -> liveTags.contains(entry.tag())));
+        guesses.addGuess(readNanosByLabel.containsKey(label), isLive(page));
       }
     }
     guesses.assertAtChance(LIVENESS_ADVANTAGE);
@@ -285,7 +317,7 @@ class InducedLeakageTest implements ShardObserver {
 
   @Override
   public void onPageWritten(int shardIndex, PagePlacement page, List<EntryTruth> entries) {
-    pagesBySlot.put(page.slot(), new Page(page.labels(), entries));
+    pagesBySlot.put(page.slot(), new Page(page.labels(), entries, page.isLogPage()));
   }
 
   @Override

@@ -29,9 +29,15 @@ final class InheritedWindow {
     refillPageCount = Math.min(slots.size(), Math.ceilDiv(uncoveredCount, chunkPages) * chunkPages);
   }
 
-  /** Returns the fraction of the longest delay that is left for an entry of {@code age}. */
-  static double computeRemainingDelay(int age, int maxDelayPages) {
-    double elapsedPages = PageRewrites.computeMinElapsedPages(age, maxDelayPages);
+  /**
+   * Returns the fraction of the longest delay that is left for an entry of {@code age}. Any of the
+   * window's {@code uncountedPageCount} may be among the pages that followed it.
+   */
+  static double computeRemainingDelay(int age, int uncountedPageCount, int maxDelayPages) {
+    double elapsedPages =
+        Math.min(
+            Math.max(0, age - uncountedPageCount),
+            PageRewrites.computeMinElapsedPages(age, maxDelayPages));
     return Math.max(0, 1 - elapsedPages / Math.max(1, maxDelayPages));
   }
 

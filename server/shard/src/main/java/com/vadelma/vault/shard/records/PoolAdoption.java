@@ -33,6 +33,7 @@ final class PoolAdoption {
   private final Runnable onIncompleteCopy;
   private final Pacer pacer;
   private InheritedWindow window = InheritedWindow.EMPTY;
+  private int uncountedPageCount;
   private int nextAge;
 
   PoolAdoption(
@@ -49,7 +50,8 @@ final class PoolAdoption {
     pacer = new Pacer(context);
   }
 
-  void beginAdoption(InheritedWindow inherited) {
+  void beginAdoption(InheritedWindow inherited, int inheritedUncountedPageCount) {
+    uncountedPageCount = inheritedUncountedPageCount;
     window = inherited;
     nextAge = window.getRefillPageCount();
   }
@@ -74,7 +76,8 @@ final class PoolAdoption {
       }
       for (PoolCopy.Entry entry : entries) {
         double maxDelay =
-            InheritedWindow.computeRemainingDelay(nextAge, context.computeMaxPoolDelay());
+            InheritedWindow.computeRemainingDelay(
+                nextAge, uncountedPageCount, context.computeMaxPoolDelay());
         pool.addEntry(entry.tag(), entry.body(), slot, PoolCredit.Source.SWEEP, maxDelay);
       }
       entryCount += entries.size();

@@ -6,6 +6,7 @@ import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.core.LeaderContext;
 import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class PoolInheritance {
   private final PoolAdoption adoption;
   private final RetirementQueue retirements = new RetirementQueue();
   private PoolRefill refill;
+  private int uncountedPageCount;
   private long refillProgressAtLastTick;
 
   PoolInheritance(
@@ -49,7 +51,8 @@ public final class PoolInheritance {
     copy.setCoveredSlot(window.findNewestSlot(window.getRefillPageCount()));
     retirements.startAfter(window.findNewestSlot(0));
     refill = createRefill(window);
-    adoption.beginAdoption(window);
+    uncountedPageCount = context.pages.getMarks().getUncountedPageCount();
+    adoption.beginAdoption(window, uncountedPageCount);
   }
 
   /** On a small shard, the first chunk ends where under 1% of the live entries are older. */
@@ -60,10 +63,13 @@ public final class PoolInheritance {
   }
 
   private PoolRefill createRefill(InheritedWindow window) {
+    // A quarantined page is only retried. A live one has left the window, but a dead one has not.
+    var deadQuarantinedPages =
+        new LongOpenHashSet(context.pages.getMarks().getDeadQuarantinedPages());
     return new PoolRefill(
         window,
         window.orderChunks(context.computeMaxPoolDelay()),
-        context.pages::isStoredPage,
+        slot -> context.pages.isStoredPage(slot) && !deadQuarantinedPages.contains(slot),
         slots -> factory.shuffleRefill(slots, context.random),
         context.nanoTime());
   }
@@ -104,7 +110,7 @@ public final class PoolInheritance {
   /** Returns what is left of the longest delay for the entries of a page that has been read. */
   double computeMaxDelay(long slot) {
     return InheritedWindow.computeRemainingDelay(
-        refill.getAge(slot), context.computeMaxPoolDelay());
+        refill.getAge(slot), uncountedPageCount, context.computeMaxPoolDelay());
   }
 
   /** Call it for the pages that this leader retires. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,9 +85,12 @@ public final class RetiredPages implements PageReader.Listener {
   /** Queues the pages whose entries the previous leader held in its pool. */
   public void beginRefill() {
     inheritance.beginInheritance();
-    for (long slot : context.pages.getQuarantinedPages()) {
-      quarantinedPages.add(slot);
-    }
+    // Sorts them, so that the order of the retries does not separate live pages from dead ones.
+    LongStream.concat(
+            LongStream.of(context.pages.getQuarantinedPages()),
+            LongStream.of(context.pages.getMarks().getDeadQuarantinedPages()))
+        .sorted()
+        .forEach(quarantinedPages::add);
   }
 
   public void onSweepRequestSent(LongCollection slots) {
@@ -262,12 +266,7 @@ public final class RetiredPages implements PageReader.Listener {
           context.shard,
           unansweredCount);
     }
-    if (context.pages.hasLiveEntry(slot)) {
-      proposer.enqueueCommand(
-          new Command.QuarantinePage(slot), _ -> inheritance.onPageSettled(slot));
-    } else {
-      inheritance.onPageSettled(slot);
-    }
+    proposer.enqueueCommand(new Command.QuarantinePage(slot), _ -> inheritance.onPageSettled(slot));
   }
 
   private void endRead(long slot) {
