@@ -101,4 +101,6 @@ saw no pending deletion to wait for. Peak use, in segments of a 64-segment node:
 | Ready entries wait for 64 pages, not 512 | 32 | 58–64 | 6 |
 | A small node reserves a third, not a quarter | 32 | 55–64 | 1 |
 | No staggering | 32 | 58–62 | 0 |
-| **No staggering while a provider is low on space** | 32 | 58–62 | 0 |
+| No staggering while a provider is low on space | 32 | 58–62 | 0 |
+
+The last variant let a provider switch staggering off, so [the sweep now reads the deferred shares that it passes](bugs/U03-induced-leaks.md).

@@ -109,7 +109,7 @@ final class Leader {
             proposer,
             backupTail,
             directory::createBackupSnapshot,
-            deferredShares::streamPages);
+            deferredShares);
     providers = store.getProviders();
     records =
         new RecordService(
@@ -287,6 +287,7 @@ final class Leader {
       records.getRetiredPages().scheduleRetries();
       store.maintainExtents();
       rounds.vacateExtents();
+      records.getPool().rewriteEntriesThrough(store.findLastExtentToRewrite());
     }
   }
 

@@ -77,7 +77,6 @@ class InducedLeakageTest implements ShardObserver {
   }
 
   @Test
-  @ExpectedFailure(issue = "U3", message = SIMULTANEOUS_READS)
   void coverReadsAreStaggeredWithLowSpace() {
     assertCoverReadsAreStaggered(Lie.LOW_SPACE);
   }
@@ -112,19 +111,31 @@ class InducedLeakageTest implements ShardObserver {
   }
 
   @Test
-  @ExpectedFailure(issue = "U3", message = EARLY_ENTRIES)
   void poolKeepsDelaysInAKeyRotation() {
     loadShard(LONG_DEADLINE_SECONDS);
+    int generation = shard.rotateKey();
+    assertNoEntryLeavesEarly();
+    assertThat(leader.getDirectory().getPages().getExtents())
+        .allMatch(extent -> extent.getKeyGeneration() == generation);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "U3", message = EARLY_ENTRIES)
+  void poolKeepsDelaysInAKeyRotationWithLowSpace() {
+    loadShard(LONG_DEADLINE_SECONDS);
+    lie = Lie.LOW_SPACE;
     shard.rotateKey();
     assertNoEntryLeavesEarly();
   }
 
   @Test
-  @ExpectedFailure(issue = "U3", message = EARLY_ENTRIES)
   void poolKeepsDelaysInAnErasure() {
     loadShard(SHORT_DEADLINE_SECONDS);
+    long firstLaterExtent = leader.getDirectory().getPages().getNextExtentNumber();
     deleteRecords(1);
     assertNoEntryLeavesEarly();
+    assertThat(leader.getDirectory().getPages().getExtents())
+        .allMatch(extent -> extent.getNumber() >= firstLaterExtent);
   }
 
   @Test

@@ -95,6 +95,13 @@ public final class PageRewrites {
     }
   }
 
+  /** Queues one page without charge, since no provider can make an extent outdated. */
+  void queueOutdatedPage(long slot) {
+    if (queue.size() < MAX_QUEUED_PAGES && queue.add(slot)) {
+      budgetPages++;
+    }
+  }
+
   /** Lets the extent of {@code slot} be queued again, because its last rewrite missed an entry. */
   void markUnwritten(long slot) {
     queuedPageCounts.remove(Slots.getExtentNumber(slot));

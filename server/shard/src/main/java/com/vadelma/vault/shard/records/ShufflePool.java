@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -278,24 +279,44 @@ public class ShufflePool {
   }
 
   /**
+   * Like {@link #flushEntriesThrough}, but logs the entries again, so they keep their due times.
+   * Each call moves a bounded number. {@link Long#MAX_VALUE} selects the start of the window.
+   */
+  public void rewriteEntriesThrough(long lastExtentNumber) {
+    List<PooledEntry> entries =
+        lastExtentNumber == Long.MAX_VALUE
+            ? listOldestEntries(MAX_EXAMINED_WINDOW_PAGES)
+            : sources.listDataEntries(lastExtentNumber, MAX_RELEASES_PER_EVENT);
+    entries.forEach(pooled -> vacateSource(pooled, rewrites::queueOutdatedPage));
+  }
+
+  /**
    * Moves durable copies out of the data extents up to {@code lastExtentNumber}, and out of the
    * pages that keep the window above twice the longest delay. A page that was read late, as after a
    * fault, has such entries. Each call moves a bounded number.
    */
   public void vacatePages(long lastExtentNumber) {
-    sources.listDataEntries(lastExtentNumber, MAX_RELEASES_PER_EVENT).forEach(this::vacateSource);
+    sources
+        .listDataEntries(lastExtentNumber, MAX_RELEASES_PER_EVENT)
+        .forEach(pooled -> vacateSource(pooled, rewrites::queuePage));
     long excessPages =
         context.pages.getRecentlyRetiredCount()
             - 2L * context.computeMaxPoolDelay()
             - WINDOW_SLACK_PAGES;
-    long[] slots =
-        context.pages.getOldestRetiredPages(Math.clamp(excessPages, 0, MAX_EXAMINED_WINDOW_PAGES));
-    sources.listEntriesOf(new LongLinkedOpenHashSet(slots)).forEach(this::vacateSource);
+    listOldestEntries(Math.clamp(excessPages, 0, MAX_EXAMINED_WINDOW_PAGES))
+        .forEach(pooled -> vacateSource(pooled, rewrites::queuePage));
   }
 
-  private void vacateSource(PooledEntry pooled) {
+  /** Returns the entries of up to {@code maxPages} pages at the start of the window. */
+  private List<PooledEntry> listOldestEntries(int maxPages) {
+    int pageCount = Math.min(maxPages, context.pages.getRecentlyRetiredCount());
+    return sources.listEntriesOf(
+        new LongLinkedOpenHashSet(context.pages.getOldestRetiredPages(pageCount)));
+  }
+
+  private void vacateSource(PooledEntry pooled, LongConsumer queueRewrite) {
     if (pooled.state == State.WAITING) {
-      rewrites.queuePage(pooled.sourceSlot);
+      queueRewrite.accept(pooled.sourceSlot);
     } else {
       makeUrgent(pooled);
     }

@@ -140,7 +140,9 @@ final class BackgroundReads {
     retiredPages.onSweepRequestSent(slots);
     pool.onPagesRetired(slots.size());
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
-      store.getReader().readShares(provider, slots, retiredPages);
+      store
+          .getReader()
+          .readShares(provider, sweeper.takeSharesToRead(provider, slots), retiredPages);
     }
   }
 

@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.rounds;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.shard.store.pages.DeferredReads;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * Staggers the reads that no client waits for. Each provider is asked for its share of such a page
  * in an independently drawn round, so two providers cannot pair those labels by round and age.
  */
-public final class DeferredShares {
+public final class DeferredShares implements DeferredReads {
   /** The shares per provider from which a round draws. */
   static final int POOL_SIZE = 32;
 
@@ -74,7 +75,7 @@ public final class DeferredShares {
     return false;
   }
 
-  /** Returns the page of each deferred share. */
+  @Override
   public LongStream streamPages() {
     return pools.stream().flatMap(List::stream).mapToLong(Share::slot);
   }
@@ -103,6 +104,13 @@ public final class DeferredShares {
       int index = hasOlderShare(pool, MAX_DELAY_NANOS / 2) ? 0 : random.nextInt(pool.size());
       slots.add(pool.remove(index).slot());
     }
+    return slots;
+  }
+
+  @Override
+  public LongList takeSharesThrough(int provider, long lastSlot) {
+    var slots = new LongArrayList();
+    pools.get(provider).removeIf(share -> share.slot() <= lastSlot && slots.add(share.slot()));
     return slots;
   }
 

@@ -16,7 +16,7 @@ public record ReadPlan(
    * The state from which reads are planned.
    *
    * @param freePoolPages the shuffle pool's credit for misses
-   * @param mustFlushShares whether a deferred share is overdue, or would delay freeing space
+   * @param mustFlushShares whether a deferred share is overdue
    */
   public record Inputs(int freePoolPages, int waitingFetches, boolean mustFlushShares) {}
 }

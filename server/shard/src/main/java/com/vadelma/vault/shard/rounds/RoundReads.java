@@ -62,9 +62,7 @@ final class RoundReads {
         planner.planReads(
             shape,
             new ReadPlan.Inputs(
-                credit.countFreePages(Source.MISS),
-                fetches.size(),
-                store.getProviders().isSpaceLow() || deferredShares.needsFlush()));
+                credit.countFreePages(Source.MISS), fetches.size(), deferredShares.needsFlush()));
     selector.addPlannedPages(plan, fetches);
     selector.sendBatch(
         plan.defersShares(), deferredShares, store.getReader(), records.getRetiredPages());

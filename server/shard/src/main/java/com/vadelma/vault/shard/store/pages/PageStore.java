@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of one leader that talk to providers, and runs their background work. */
@@ -84,7 +83,7 @@ public final class PageStore {
       Proposer proposer,
       BackupTail backupTail,
       Supplier<Snapshot> snapshots,
-      Supplier<LongStream> deferredPages) {
+      DeferredReads deferredPages) {
     this.context = context;
     worker = environment.workerExecutor();
     nodes =
@@ -292,10 +291,20 @@ public final class PageStore {
   }
 
   /**
-   * Returns the last extent whose entries must leave the shuffle pool at once. All must if a log
-   * extent is outdated, since any older entry keeps it stored.
+   * Returns the last extent whose entries must leave the shuffle pool at once, or -1. Only low
+   * space forces that: no log extent is opened for a rewrite then, and an erasure must not wait.
    */
   public long findLastOutdatedExtent() {
+    return sweeper.isSpaceLow() ? findLastExtentToVacate() : Sweeper.NO_EXTENT;
+  }
+
+  /** Like {@link #findLastOutdatedExtent}, for the entries that are logged again instead. */
+  public long findLastExtentToRewrite() {
+    return sweeper.isSpaceLow() ? Sweeper.NO_EXTENT : findLastExtentToVacate();
+  }
+
+  /** Returns {@link Long#MAX_VALUE} for an outdated log extent, since any older entry keeps it. */
+  private long findLastExtentToVacate() {
     return logInspector.hasOutdatedExtent() ? Long.MAX_VALUE : sweeper.findLastOutdatedExtent();
   }
 

@@ -26,9 +26,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +52,7 @@ public final class Sweeper {
   /** A change of leader leaves three such extents, which the cursor releases in order. */
   private static final int MAX_UNUSED_EXTENTS = 8;
 
-  private static final long NO_EXTENT = -1;
+  static final long NO_EXTENT = -1;
   private static final long COLD_CACHE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /**
@@ -81,7 +79,7 @@ public final class Sweeper {
   private final Proposer proposer;
   private final PadPool padPool;
   private final UnreadPages unreadPages;
-  private final Supplier<LongStream> deferredPages;
+  private final DeferredReads deferredPages;
   private final Consumer<Extent> onReleased;
 
   /** An element disappears with its extent. Extents are compared by identity. */
@@ -123,7 +121,7 @@ public final class Sweeper {
       Proposer proposer,
       PadPool padPool,
       UnreadPages unreadPages,
-      Supplier<LongStream> deferredPages,
+      DeferredReads deferredPages,
       Consumer<Extent> onReleased) {
     this.context = context;
     this.nodes = nodes;
@@ -319,6 +317,18 @@ public final class Sweeper {
   }
 
   /**
+   * Returns the pages that a request for {@code sweptSlots} reads at {@code provider}. While space
+   * is low, it adds the deferred shares behind the cursor, which would delay the next releases.
+   */
+  public LongList takeSharesToRead(int provider, LongList sweptSlots) {
+    var slots = new LongArrayList(sweptSlots);
+    if (isSpaceLow()) {
+      slots.addAll(deferredPages.takeSharesThrough(provider, Slots.of(cursorExtent, cursorOffset)));
+    }
+    return slots;
+  }
+
+  /**
    * Advances the cursor to the next page to read, within fenced extents and while {@code condition}
    * holds. One call enters at most {@link #MAX_CURSOR_STEPS} extents.
    */
@@ -386,7 +396,7 @@ public final class Sweeper {
       return;
     }
     long endExtent =
-        deferredPages.get().map(this::findOldestExtentOf).reduce(cursorExtent, Math::min);
+        deferredPages.streamPages().map(this::findOldestExtentOf).reduce(cursorExtent, Math::min);
     for (Extent extent : context.pages.getDataExtents()) {
       if (extent.getNumber() >= endExtent
           || uncommittedReleases == MAX_RELEASES_PER_TICK
