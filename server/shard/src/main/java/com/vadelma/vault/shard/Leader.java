@@ -287,7 +287,7 @@ final class Leader {
       records.getRetiredPages().scheduleRetries();
       store.maintainExtents();
       rounds.vacateExtents();
-      records.getPool().rewriteEntriesThrough(store.findLastExtentToRewrite());
+      records.getPool().rewriteEntriesThrough(store.findLastExtentToRewrite(), store::isOutdatedLogPage);
     }
   }
 

@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -280,14 +281,26 @@ public class ShufflePool {
 
   /**
    * Like {@link #flushEntriesThrough}, but logs the entries again, so they keep their due times.
-   * Each call moves a bounded number. {@link Long#MAX_VALUE} selects the start of the window.
+   * Each call moves a bounded number. {@link Long#MAX_VALUE} selects the start of the window, through the last page that {@code isOutdatedLogPage}.
    */
-  public void rewriteEntriesThrough(long lastExtentNumber) {
+  public void rewriteEntriesThrough(long lastExtentNumber, LongPredicate isOutdatedLogPage) {
     List<PooledEntry> entries =
         lastExtentNumber == Long.MAX_VALUE
-            ? listOldestEntries(MAX_EXAMINED_WINDOW_PAGES)
+            ? listOldestEntries(countPagesToRewrite(isOutdatedLogPage))
             : sources.listDataEntries(lastExtentNumber, MAX_RELEASES_PER_EVENT);
     entries.forEach(pooled -> vacateSource(pooled, rewrites::queueOutdatedPage));
+  }
+
+  private int countPagesToRewrite(LongPredicate isOutdatedLogPage) {
+    if (context.pages.getRecentlyRetiredCount() > MAX_EXAMINED_WINDOW_PAGES) {
+      return MAX_EXAMINED_WINDOW_PAGES;
+    }
+    long[] slots = context.pages.getRecentlyRetiredPages();
+    int pageCount = slots.length;
+    while (pageCount > 0 && !isOutdatedLogPage.test(slots[pageCount - 1])) {
+      pageCount--;
+    }
+    return pageCount;
   }
 
   /**
@@ -307,9 +320,8 @@ public class ShufflePool {
         .forEach(pooled -> vacateSource(pooled, rewrites::queuePage));
   }
 
-  /** Returns the entries of up to {@code maxPages} pages at the start of the window. */
-  private List<PooledEntry> listOldestEntries(int maxPages) {
-    int pageCount = Math.min(maxPages, context.pages.getRecentlyRetiredCount());
+  /** Returns the entries of {@code pageCount} pages at the start of the window. */
+  private List<PooledEntry> listOldestEntries(int pageCount) {
     return sources.listEntriesOf(
         new LongLinkedOpenHashSet(context.pages.getOldestRetiredPages(pageCount)));
   }

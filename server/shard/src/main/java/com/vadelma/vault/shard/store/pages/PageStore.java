@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.store.pages;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
@@ -301,6 +302,11 @@ public final class PageStore {
   /** Like {@link #findLastOutdatedExtent}, for the entries that are logged again instead. */
   public long findLastExtentToRewrite() {
     return sweeper.isSpaceLow() ? Sweeper.NO_EXTENT : findLastExtentToVacate();
+  }
+
+  public boolean isOutdatedLogPage(long slot) {
+    Extent extent = context.pages.findExtent(Slots.getExtentNumber(slot));
+    return extent != null && extent.getFormat().isLog() && sweeper.isOutdated(extent);
   }
 
   /** Returns {@link Long#MAX_VALUE} for an outdated log extent, since any older entry keeps it. */
