@@ -35,6 +35,7 @@ public final class RecordTable {
   private long liveBytes;
   private long liveEntryBytes;
   private long largeEntryCount;
+  private int placeholderCount;
   private RemovalListener removalListener = (_, _, _, _) -> {};
 
   private record StagedStore(RecordTag tag, int indexLimit) {}
@@ -126,6 +127,10 @@ public final class RecordTable {
 
   public long getRecordCount() {
     return records.size();
+  }
+
+  public int getPlaceholderCount() {
+    return placeholderCount;
   }
 
   /** Returns the total size of the records' bodies. */
@@ -258,6 +263,7 @@ public final class RecordTable {
     long entryBytes = location.size() + overhead * location.getEntryCount();
     long fullPages = location.getEntryCount() - 1L;
     boolean hasLargeTail = entryBytes - fullPages * pageCapacity > pageCapacity / 2;
+    placeholderCount += location.isPlaceholder() ? sign : 0;
     liveBytes += (long) sign * location.size();
     liveEntryBytes += sign * entryBytes;
     largeEntryCount += sign * (fullPages + (hasLargeTail ? 1 : 0));

@@ -287,7 +287,9 @@ final class Leader {
       records.getRetiredPages().scheduleRetries();
       store.maintainExtents();
       rounds.vacateExtents();
-      records.getPool().rewriteEntriesThrough(store.findLastExtentToRewrite(), store::isOutdatedLogPage);
+      records
+          .getPool()
+          .rewriteEntriesThrough(store.findLastExtentToRewrite(), store::isOutdatedLogPage);
     }
   }
 

@@ -218,7 +218,7 @@ public final class ShardReplica implements Shard {
         directory.getRecordCount(),
         directory.getRecords().getLiveBytes(),
         pages.getTotals().getWrittenSlotCount(),
-        pages.getQuarantinedPageCount(),
+        pages.getQuarantinedPageCount() + directory.getRecords().getPlaceholderCount(),
         findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
             pages.getTotals().getOldFormatCount(),

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +40,8 @@ class ErasureTest {
       // The first bytes of each share: the search must find them while the records are alive.
       var patterns = new HashSet<String>();
       for (String id : erased.keySet()) {
-        Page page = disks.findPages(id).getLast();
-        List<byte[]> shares = disks.readShares(page);
-        assertThat(disks.openPage(page, shares).orElseThrow())
-            .anySatisfy(entry -> assertThat(entry.data()).isEqualTo(erased.get(id)));
-        shares.forEach(share -> patterns.add(new String(share, 0, PATTERN_BYTES, ISO_8859_1)));
+        readLatestShares(disks, id, erased.get(id))
+            .forEach(share -> patterns.add(new String(share, 0, PATTERN_BYTES, ISO_8859_1)));
       }
       assertThat(countFoundPatterns(disks.listFiles(), patterns)).isEqualTo(patterns.size());
 
@@ -85,6 +84,24 @@ class ErasureTest {
           .isTrue();
       assertThat(cluster.sumMetric("vadelma_erased_before_timestamp_seconds")).isPositive();
     }
+  }
+
+  /** Polls, because the sweep may be moving the record, and a page is listed before its put. */
+  private static List<byte[]> readLatestShares(ProviderDisks disks, String id, byte[] body)
+      throws IOException {
+    var shares = new ArrayList<byte[]>();
+    boolean hasOpened =
+        Polling.waitUntil(
+            DEADLINE,
+            () -> {
+              Page page = disks.findPages(id).getLast();
+              shares.clear();
+              shares.addAll(disks.readShares(page));
+              return disks.openPage(page, shares).orElse(List.of()).stream()
+                  .anyMatch(entry -> Arrays.equals(entry.data(), body));
+            });
+    assertThat(hasOpened).as("the latest page of %s holds its body", id).isTrue();
+    return shares;
   }
 
   private static boolean isReportedAsErased(TestCluster cluster, Instant deleteTime)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.vadelma.vault.acceptance.ObservedGatewayMain.Page;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.LostFileException;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.ItemId;
@@ -107,12 +108,12 @@ final class ProviderDisks {
     return Optional.empty();
   }
 
-  /** Retries, because the running node can delete a segment between its listing and its opening. */
+  /** Retries, because the running node can delete a segment between its listing and its scan. */
   private ShareReader openReader(String nodeName) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         return ShareReader.open(nodes.getDataDirectory(nodeName));
-      } catch (NoSuchFileException e) {
+      } catch (NoSuchFileException | LostFileException e) {
         if (attempt == MAX_OPEN_ATTEMPTS) {
           throw e;
         }

@@ -66,7 +66,6 @@ class InducedLeakageTest implements ShardObserver {
   private record Page(List<Label> labels, List<EntryTruth> entries, boolean isLogPage) {}
 
   @Test
-  @ExpectedFailure(issue = "U3", message = INHERITED_DELAY)
   void newLeaderKeepsDelaysAfterRewrites() {
     assertInheritedDelaysAreKept(Lie.OMITTED_LOG_EXTENTS);
   }

@@ -203,6 +203,7 @@ class SplitAvailabilityTest {
             .filter(tag -> records.findRecord(tag).isPlaceholder())
             .toList();
     assertThat(placeholders).isNotEmpty();
+    assertThat(fetchUnreadablePageCount(grandchild)).isEqualTo(placeholders.size());
     var outcome = new CompletableFuture<Outcome>();
     grandchild
         .drawLeader()
@@ -223,6 +224,13 @@ class SplitAvailabilityTest {
     assertThat(clients.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
     assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
     cluster.checkRecordPlacement();
+    assertThat(fetchUnreadablePageCount(grandchild)).isZero();
+  }
+
+  private static int fetchUnreadablePageCount(SimulatedCluster shard) {
+    var status = shard.drawLeader().getReplica().getStatus();
+    assertThat(shard.events.runUntil(TIMEOUT_NANOS, status::isDone)).isTrue();
+    return status.join().quarantinedPages();
   }
 
   private static void restartGateways(SimulatedCluster shard) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A snapshot of one shard replica.
  *
+ * @param quarantinedPages includes one page for each placeholder, whose pages the parent keeps
  * @param oldestKeyGeneration the oldest key generation that stored pages need
  * @param extentRange null from a gateway of release 0.2.0
  * @param leader null on a follower

@@ -18,8 +18,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * return it. So a provider can raise the writes by a bounded factor, and an idle shard stops
  * writing. Without budget, an extent at risk waits for repair.
  *
- * <p>The budget is small because a new leader cannot tell rewritten pages from others. It
- * {@linkplain #computeMinElapsedPages assumes} that the whole budget was spent.
+ * <p>The budget is small because a leader before release 0.4.0 does not mark rewritten pages. So a
+ * new leader always {@linkplain #computeMinElapsedPages assumes} that the whole budget was spent.
  */
 public final class PageRewrites {
   private static final int INITIAL_BUDGET_PAGES = 2048;

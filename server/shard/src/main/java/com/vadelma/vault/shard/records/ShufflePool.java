@@ -281,7 +281,8 @@ public class ShufflePool {
 
   /**
    * Like {@link #flushEntriesThrough}, but logs the entries again, so they keep their due times.
-   * Each call moves a bounded number. {@link Long#MAX_VALUE} selects the start of the window, through the last page that {@code isOutdatedLogPage}.
+   * Each call moves a bounded number. {@link Long#MAX_VALUE} selects the start of the window,
+   * through the last page that {@code isOutdatedLogPage}.
    */
   public void rewriteEntriesThrough(long lastExtentNumber, LongPredicate isOutdatedLogPage) {
     List<PooledEntry> entries =

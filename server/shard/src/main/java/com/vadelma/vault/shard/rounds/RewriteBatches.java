@@ -48,7 +48,7 @@ final class RewriteBatches {
       pages.add(new PageDraft(context.pageCapacity));
     }
     batchesInFlight++;
-    log.writeBatch(
+    log.writeRewriteBatch(
         pages,
         isDurable -> {
           batchesInFlight--;

@@ -2,8 +2,8 @@ package com.vadelma.vault.shard.store.pages;
 
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
-import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;

@@ -80,11 +80,22 @@ public final class WriteAheadLog {
    * @param onOutcome is told once whether the pages are durable, or must go into another batch
    */
   public void writeBatch(List<? extends OutgoingPage> pages, BooleanConsumer onOutcome) {
+    sendBatch(pages, false, onOutcome);
+  }
+
+  /** Like {@link #writeBatch}, for pages that do not advance the shuffle pool's clock. */
+  public void writeRewriteBatch(List<? extends OutgoingPage> pages, BooleanConsumer onOutcome) {
+    sendBatch(pages, true, onOutcome);
+  }
+
+  private void sendBatch(
+      List<? extends OutgoingPage> pages, boolean isRewrite, BooleanConsumer onOutcome) {
     isRepeatDue = false;
     pagesInFlight += pages.size();
     context.addCount(Counter.LOG_BATCHES, 1);
     context.addCount(Counter.LOG_PAGES, pages.size());
-    new PendingBatch(Objects.requireNonNull(extents.findExtent(), "log extent"), pages, onOutcome)
+    new PendingBatch(
+            Objects.requireNonNull(extents.findExtent(), "log extent"), pages, isRewrite, onOutcome)
         .sendPut();
   }
 
@@ -102,6 +113,7 @@ public final class WriteAheadLog {
   private final class PendingBatch {
     private final OpenExtent target;
     private final SlotRange range;
+    private final boolean isRewrite;
     private final BooleanConsumer onOutcome;
     private final long startNanos = context.nanoTime();
 
@@ -112,8 +124,13 @@ public final class WriteAheadLog {
     private @Nullable SentBatch answer;
     private boolean hasContactedProviders;
 
-    PendingBatch(OpenExtent target, List<? extends OutgoingPage> pages, BooleanConsumer onOutcome) {
+    PendingBatch(
+        OpenExtent target,
+        List<? extends OutgoingPage> pages,
+        boolean isRewrite,
+        BooleanConsumer onOutcome) {
       this.target = target;
+      this.isRewrite = isRewrite;
       this.onOutcome = onOutcome;
       this.pages = pages;
       range = extents.beginBatch(target, pages.size());
@@ -183,12 +200,17 @@ public final class WriteAheadLog {
       if (batch.tryBeginCommit()) {
         extents.onBatchDurable(range);
         proposer.expediteLogEntry();
+        var addPages = new Command.AddLogPages(range.getSlot(0), range.slotCount());
         proposer.enqueueCommand(
-            new Command.AddLogPages(range.getSlot(0), range.slotCount()),
+            addPages,
             _ -> {
               pagesInFlight -= range.slotCount();
               context.roundDelay.recordCommitTime(context.nanoTime() - startNanos);
             });
+        // Of a bypassed batch, only the repetition advances the shuffle pool's clock.
+        if (isRewrite || pages.isEmpty()) {
+          proposer.enqueueCommand(new Command.MarkUncountedPages(addPages));
+        }
         for (int index = 0; index < pages.size(); index++) {
           pages.get(index).onDurable(range.getSlot(index));
         }
