@@ -13,7 +13,6 @@ import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.pages.UnreadPages;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,10 +53,11 @@ class InvariantsTest {
   void pageIsRetiredOnce() throws Exception {
     var fixture = new ShardFixture(1);
     fixture.storeRecord(0, "body");
-    // A key rotation moves the record from the log to an unread page.
-    fixture.keyring = fixture.keyring.addGeneration(fixture.random);
-    fixture.runFor(Duration.ofSeconds(3));
     LeaderContext context = fixture.createContext();
+    // Later stores end the record's delay, and a flush moves it from the log to an unread page.
+    for (int id = 1; id < 1000 && !context.pages.isUnreadPage(fixture.findPageSlot(0)); id++) {
+      fixture.storeRecord(id, "body");
+    }
     var pages = new UnreadPages(context, new Proposer(context, (_, _, _) -> {}, 1, () -> {}));
     long slot = fixture.findPageSlot(0);
     pages.retireReadPage(slot);
