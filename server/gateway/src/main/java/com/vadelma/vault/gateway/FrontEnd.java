@@ -189,7 +189,8 @@ final class FrontEnd {
             routerList.getFirst(),
             tls,
             probeTransport,
-            documents.getKeyring());
+            documents.getKeyring(),
+            auditRoutes::recordAddition);
     resources.add(membershipRoutes.startMonitor(metrics));
     routes.addAll(membershipRoutes.getRoutes());
     routes.addAll(

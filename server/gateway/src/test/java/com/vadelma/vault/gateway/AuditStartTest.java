@@ -111,6 +111,36 @@ class AuditStartTest {
     }
   }
 
+  @Test
+  void logThatIsOlderThanTheAdditionOfItsGatewayHasNoGap() throws IOException {
+    String query = Json.toText(Map.of("from", Instant.now().minusSeconds(3600).toString()));
+    startGateways();
+    var addition = AuditStart.ofAddition("g2", System.currentTimeMillis());
+    cluster
+        .getFrontEnd(0)
+        .getCallHandlers()
+        .addHandler(
+            RECORD_START,
+            start ->
+                new AuditStartExchange.Response(
+                    start.gateway().equals("g2") ? List.of(addition) : List.of()));
+
+    JsonNode summary = searchSummary(query);
+
+    assertThat(summary.get("errors")).isEmpty();
+    assertThat(summary.get("warnings").toString())
+        .contains("g1: the log was created")
+        .doesNotContain("g2");
+
+    cluster.stopGateway(2);
+    DurableFiles.deleteRecursively(cluster.getConfig(2).auditDirectory());
+    startGateways();
+
+    assertThat(searchSummary(query).get("warnings").toString())
+        .as("the warnings after the replacement of the audit disk")
+        .contains("g2: the log was created");
+  }
+
   /** Returns every gateway's disks to the state before a run that served a fetch. */
   private void rollBackAllGateways() throws IOException {
     GATEWAYS.forEach(cluster::stopGateway);

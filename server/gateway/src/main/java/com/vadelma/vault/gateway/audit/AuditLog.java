@@ -101,6 +101,11 @@ public final class AuditLog implements AutoCloseable {
         warningConsumer);
   }
 
+  boolean isOlderThanAddition(Collection<AuditStart> starts) throws IOException {
+    return AuditStart.isLogOlderThanAddition(
+        directory, new AuditChain(keyring, gatewayName), starts);
+  }
+
   static String formatHead(AuditChain.Head head) {
     return head.nextNumber() + ":" + HexFormat.of().formatHex(head.mac());
   }

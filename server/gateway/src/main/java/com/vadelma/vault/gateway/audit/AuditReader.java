@@ -25,6 +25,8 @@ public final class AuditReader {
    */
   public record Report(long eventCount, String head, List<String> errors, List<String> warnings) {}
 
+  static final String CREATION_WARNING_PREFIX = "the log was created at ";
+
   /** Covers events that are appended out of order, and small steps of the clock. */
   private static final long ORDER_TOLERANCE_MILLIS = 60_000;
 
@@ -202,7 +204,7 @@ public final class AuditReader {
                 "the log starts at block %d, at %s; older files are elsewhere"
                     .formatted(firstNumber, Instant.ofEpochMilli(event.timeMillis())));
       } else if (filter.fromMillis > 0) {
-        warnings.add("the log was created at " + Instant.ofEpochMilli(event.timeMillis()));
+        warnings.add(CREATION_WARNING_PREFIX + Instant.ofEpochMilli(event.timeMillis()));
       }
     } else if (event.action() == Action.START && previousEvent.action() != Action.STOP) {
       warnings.add(

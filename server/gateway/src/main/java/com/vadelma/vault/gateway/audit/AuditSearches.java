@@ -107,6 +107,9 @@ public final class AuditSearches {
       report
           .errors()
           .addAll(log.describeMissingRuns(known.starts(), query, report.warnings()::add));
+      if (log.isOlderThanAddition(known.starts())) {
+        report.warnings().removeIf(text -> text.startsWith(AuditReader.CREATION_WARNING_PREFIX));
+      }
       if (!known.silentGateways().isEmpty()) {
         report
             .warnings()

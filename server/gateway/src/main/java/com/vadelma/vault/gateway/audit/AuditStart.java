@@ -20,6 +20,30 @@ public record AuditStart(String gateway, long blockNumber, String head, long tim
   /** The {@code gateway} of an entry that marks a recovery of the cluster. No gateway has it. */
   static final String RECOVERY_NAME = "";
 
+  private static final long ADDITION_BLOCK_NUMBER = -1;
+
+  /** Returns an entry that attests that {@code gateway} was no member before {@code timeMillis}. */
+  public static AuditStart ofAddition(String gateway, long timeMillis) {
+    return new AuditStart(gateway, ADDITION_BLOCK_NUMBER, "", timeMillis);
+  }
+
+  /** Returns whether the log in {@code directory} began before its gateway first was a member. */
+  static boolean isLogOlderThanAddition(
+      Path directory, AuditChain chain, Collection<AuditStart> starts) throws IOException {
+    for (AuditStart start : starts) {
+      if (start.blockNumber == 0
+          && starts.stream()
+              .anyMatch(
+                  other ->
+                      other.blockNumber == ADDITION_BLOCK_NUMBER
+                          && other.timeMillis >= start.timeMillis)
+          && start.isInLog(directory, chain)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Describes the runs in the time range of {@code filter} that the log in {@code directory} lacks.
    *
@@ -38,6 +62,7 @@ public record AuditStart(String gateway, long blockNumber, String head, long tim
     List<AuditStart> sortedStarts =
         starts.stream()
             .filter(start -> !start.gateway.equals(RECOVERY_NAME))
+            .filter(start -> start.blockNumber != ADDITION_BLOCK_NUMBER)
             .sorted(Comparator.comparingLong(AuditStart::timeMillis))
             .toList();
     describeRecoveries(starts, filter).forEach(warningConsumer);

@@ -103,6 +103,18 @@ public final class AuditStartExchange implements AutoCloseable {
         .addStart(new AuditStart(AuditStart.RECOVERY_NAME, 0, "", System.currentTimeMillis()));
   }
 
+  /**
+   * Records that {@code gateway} was no member before {@code timeMillis}, and sends that once to
+   * each member. If all copies are lost, searches warn of the creation of its log.
+   */
+  public void recordAddition(String gateway, long timeMillis) {
+    AuditStart addition = AuditStart.ofAddition(gateway, timeMillis);
+    file.addStart(addition);
+    for (String member : gateways.get()) {
+      var _ = sender.apply(member, addition);
+    }
+  }
+
   /** Returns all recorded starts of the gateway of {@code start}. */
   public Response recordStart(AuditStart start) {
     return new Response(file.addStart(start));

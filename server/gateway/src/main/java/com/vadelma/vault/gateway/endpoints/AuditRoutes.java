@@ -92,6 +92,17 @@ public final class AuditRoutes implements AutoCloseable {
     return startExchange.isStartAnnounced(() -> membership.get().listVoterNames());
   }
 
+  /**
+   * Records that {@code gateway} was no member at {@code timeMillis}. Ignores a name with a
+   * revocation, which may belong to a removed member that had another log.
+   */
+  public void recordAddition(String gateway, long timeMillis) {
+    if (revocations.get().getRevocations().stream()
+        .noneMatch(revocation -> revocation.nodeName().equals(gateway))) {
+      startExchange.recordAddition(gateway, timeMillis);
+    }
+  }
+
   public Route getRoute() {
     return Route.ofAdmin("POST", "audit/search", AuditEvent.Action.SEARCH_AUDIT, this::searchLogs);
   }

@@ -14,6 +14,7 @@ import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** Reports on the whole cluster, and changes its membership. */
@@ -24,7 +25,9 @@ public final class MembershipRoutes {
   private final NodeProbe probe;
   private final ClusterInspector inspector;
   private final ShardSplitter splitter;
+  private final ObjLongConsumer<String> additionListener;
 
+  /** {@code additionListener} gets each new gateway, and a time at which it was no member yet. */
   public MembershipRoutes(
       GatewayConfig config,
       ReplicatedDocument<Membership> membership,
@@ -32,7 +35,9 @@ public final class MembershipRoutes {
       PeerCaller caller,
       NodeTls tls,
       StorageTransport transport,
-      Supplier<Keyring> keyringSource) {
+      Supplier<Keyring> keyringSource,
+      ObjLongConsumer<String> additionListener) {
+    this.additionListener = additionListener;
     this.membership = membership;
     this.config = config;
     erasureDeadlineSeconds = config.shardSettings().erasureDeadlineSeconds();
@@ -76,6 +81,7 @@ public final class MembershipRoutes {
     var change = new MembershipChange(report.membership(), next);
     List<String> obstacles =
         new ChangeCheck(report, probe, config).listObstacles(List.of(change), next);
+    long startMillis = System.currentTimeMillis();
     return membership.updateValue(
         current -> {
           if (current.equals(next)) {
@@ -91,6 +97,9 @@ public final class MembershipRoutes {
             throw new ProblemException(
                 Problem.CONFLICT, MembershipChange.describeRefusal(obstacles));
           }
+          change
+              .listAddedGateways()
+              .forEach(gateway -> additionListener.accept(gateway.name(), startMillis));
           return next;
         });
   }
