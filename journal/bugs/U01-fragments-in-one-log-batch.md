@@ -28,13 +28,18 @@ The eight rows are back with their limit and workloads. CI runs a row on 12,000 
 | Log pages per operation, before | 1.54 | 0.80 | 0.40 | 0.28 | 0.16 |
 | Log pages per operation, after | 1.54 | 0.99 | 0.84 | 0.57 | 0.34 |
 
+On 200,000 records, seven of the eight rows scored 0.004 to 0.020, on builds before the last changes to the extents. The eighth, busy at a
+load of 5, ran out of its 3 GB of heap.
+
 `KnownLeaksTest` scores the same run with the ground truth permuted. That control's limit had been set to 5 hits after its result was seen.
-It is now computed: the Poisson quantile of the exact chance rate, at the significance of three standard errors. That allows 2 hits, and the run has none.
+It is now computed: the Poisson quantile of the exact chance rate, at the significance of three standard errors. That allows 2 hits, and the run had none.
 
 ## Cost
 A busy shard writes up to twice the log pages. A batch leaves after half a round delay only if it fills the higher floor; the median latency
 of all operations at a load of 100 rose from 11.8 to 14.0 ms. Empty pages advance the shuffle pool's clock, so where memory does not end the delays first,
 they last up to 30% less time: the 500 best guesses by two known times rose from 0.32 to 0.345 (12,000 records, load 20, mean of three seeds).
+A store of 16 MiB in virtual time takes 1.05 s on a quiet shard, as before, and 1.19 s instead of 0.93 s beside 3,000 operations/s. The ready log
+extents last half as long while a provider has no write quorum.
 
 ## Attempts that failed
 One fragment per batch scored 0.034 to 0.054 and doubled a store's latency; see [log-leakage.md](../log-leakage.md). It was not tried again,

@@ -251,6 +251,9 @@ final class Criteria {
       var experiment = new Experiment(Workload.TRACED, scale, Set.of(), load);
       rows.addAll(createConfirmationRows(experiment));
       rows.add(new Row(LinkingTest.CHART_LINKING, experiment, 0.02));
+      if (scale == Scale.DEPLOYED_SHARD) {
+        rows.add(new Row(LinkingTest.BAYES_CHART_LENIENT, experiment, 0.50));
+      }
     }
     return rows;
   }
