@@ -89,6 +89,9 @@ public record Readiness(
                         + node
                         + " cannot take writes, so check its disk and its release, or its"
                         + " PostgreSQL standbys; the gateway's log has the cause"));
+    if (faults.backupBlocked()) {
+      problems.add("a shard's full backups fail, so its stores and deletes are refused");
+    }
     return problems;
   }
 

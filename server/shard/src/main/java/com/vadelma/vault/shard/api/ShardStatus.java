@@ -92,15 +92,27 @@ public record ShardStatus(
    *
    * @param providers those that make the shard refuse stores and deletes
    * @param nodes the names of the nodes that reject or lose puts
+   * @param backupBlocked whether stores and deletes are refused because the directory backup needs
+   *     a full backup, and those fail; absent from release 0.3.0
    */
-  public record WriteFaults(List<Integer> providers, List<String> nodes) {
+  public record WriteFaults(List<Integer> providers, List<String> nodes, boolean backupBlocked) {
     public static final WriteFaults NONE = new WriteFaults(List.of(), List.of());
+
+    public WriteFaults(List<Integer> providers, List<String> nodes) {
+      this(providers, nodes, false);
+    }
+
+    /** Returns these faults with {@code backupBlocked} replaced. */
+    public WriteFaults withBackupBlocked(boolean isBlocked) {
+      return new WriteFaults(providers, nodes, isBlocked);
+    }
 
     /** Returns the union of these faults and {@code other}. */
     public WriteFaults merge(WriteFaults other) {
       return new WriteFaults(
           Stream.concat(providers.stream(), other.providers.stream()).distinct().toList(),
-          Stream.concat(nodes.stream(), other.nodes.stream()).distinct().toList());
+          Stream.concat(nodes.stream(), other.nodes.stream()).distinct().toList(),
+          backupBlocked || other.backupBlocked);
     }
   }
 

@@ -235,6 +235,11 @@ public final class BackupWriter implements DirectoryBackup {
     return logLimit.isReached() || !tail.hasLogEntriesAfter(durablePosition);
   }
 
+  /** Returns whether the backup is interrupted and a full backup of this leader has failed. */
+  public boolean isBlocked() {
+    return hasFullBackupFailed && isInterrupted();
+  }
+
   /** Returns the position of the last applied log entry. */
   public long getPosition() {
     return tail.getPosition();
@@ -246,10 +251,11 @@ public final class BackupWriter implements DirectoryBackup {
         + (int) streamNeededExtents().filter(extent -> extent.isStoredOn(node)).count();
   }
 
-  /** Returns the number of log segments and full backups that lack a copy. */
+  /** Returns the number of log segments and full backups that lack a copy, or block the backup. */
   public int countBacklog() {
     long inheritedCount = fullBackup == null ? inheritedBackup.countBacklog() : 0;
-    return (int) (inheritedCount + liveExtents.stream().filter(BackupExtent::lacksCopy).count());
+    long liveCount = liveExtents.stream().filter(BackupExtent::lacksCopy).count();
+    return (int) (inheritedCount + liveCount) + (isBlocked() ? 1 : 0);
   }
 
   private Stream<BackupExtent> streamNeededExtents() {

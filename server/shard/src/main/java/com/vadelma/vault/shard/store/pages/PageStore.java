@@ -219,11 +219,14 @@ public final class PageStore {
     inventory.startPeriodicChecks();
   }
 
-  /** Returns whether pages can be logged, flushed and backed up. */
+  /**
+   * Returns whether pages can be logged, flushed and backed up. A blocked backup may last and stops
+   * no fetch, so {@link #getStatus} reports it as a write fault.
+   */
   public boolean isReady() {
     return padPool.getAvailablePages() > 0
         && (nodes.isSpaceLow() || !context.pages.getLogExtents().isEmpty())
-        && !backup.isInterrupted();
+        && (!backup.isInterrupted() || backup.isBlocked());
   }
 
   public void onLogEntryApplied(LogEntry logEntry) {
@@ -340,7 +343,7 @@ public final class PageStore {
         inventory.countBacklog(),
         backup.countBacklog(),
         nodeStatuses,
-        nodes.findWriteFaults(),
+        nodes.findWriteFaults().withBackupBlocked(backup.isBlocked()),
         sweeper.getMinSpareRatio(),
         backup.getPosition());
   }

@@ -8,11 +8,13 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,12 +43,32 @@ class BackupGrowthTest {
 
     assertThat(countPages(Kind.SEGMENT)).isEqualTo(pageCount);
     assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Refused.class);
+    assertOnlyWritesAreReportedAsRefused();
 
     shard.startReplica(shard.replica.captureCheckpoint());
     fetchFor(Duration.ofSeconds(60));
     assertThat(countPages(Kind.SEGMENT) - pageCount).as("pages of the next leader").isLessThan(512);
+    assertOnlyWritesAreReportedAsRefused();
 
     assertShardRecovers();
+    assertThat(getLeaderStatus().writeFaults().backupBlocked()).isFalse();
+  }
+
+  private void assertOnlyWritesAreReportedAsRefused() {
+    var outcome = new CompletableFuture<Outcome>();
+    shard.replica.submit(
+        new Operation.Fetch(shard.toTag(1), Precondition.NONE, false), outcome::complete);
+    shard.runFor(Duration.ofSeconds(1));
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Found.class);
+    assertThat(getLeaderStatus().servesFetches()).as("servesFetches").isTrue();
+    assertThat(getLeaderStatus().writeFaults().backupBlocked()).as("backupBlocked").isTrue();
+    assertThat(getLeaderStatus().backupBacklogExtents()).isPositive();
+  }
+
+  private ShardStatus.LeaderStatus getLeaderStatus() {
+    var status = shard.replica.getStatus();
+    shard.runFor(Duration.ofMillis(1));
+    return status.join().leader();
   }
 
   @ParameterizedTest
