@@ -156,6 +156,7 @@ final class ClusterInspector {
     var probes = new HashMap<>(probeNodes.apply(membership.nodes()));
     probes.putAll(awaitAnswers(gatewayProbes));
     ShardMap map = splitter.getShardMap();
+    CompletableFuture<List<Integer>> inactiveChildren = splitter.fetchInactiveChildren(map);
     List<String> splitSteps = splitter.listRemainingSteps(map);
     Map<String, GatewayStatus> statuses = awaitAnswers(statusCalls);
     // Another gateway may have a newer shard map.
@@ -180,6 +181,7 @@ final class ClusterInspector {
     var snapshot =
         new ClusterSnapshot(membership, shardCount, config.replicaCount(), statuses, probes);
     copyCheck.join().map(List::of).ifPresent(snapshot::addNodesWithoutCopy);
+    snapshot.addInactiveChildren(inactiveChildren.join());
     Instant end = Instant.now();
     // During a split, a deleted record may still have a live copy in another shard.
     lastObservation =

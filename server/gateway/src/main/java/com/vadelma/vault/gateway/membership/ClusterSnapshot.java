@@ -44,6 +44,7 @@ final class ClusterSnapshot {
   private final List<Optional<Leader>> leadersByShard;
   private final List<String> addedWarnings = new ArrayList<>();
   private final List<String> nodesWithoutCopy = new ArrayList<>();
+  private final List<Integer> inactiveChildren = new ArrayList<>();
 
   private record Leader(
       GatewayStatus gateway, GroupStatus group, ShardStatus shard, LeaderStatus status) {}
@@ -84,7 +85,7 @@ final class ClusterSnapshot {
     nodes.stream()
         .filter(node -> !node.drained() && nodesWithoutCopy.contains(node.name()))
         .forEach(diagnosis::addMissingCopy);
-    shards.forEach(diagnosis::checkShard);
+    shards.forEach(shard -> diagnosis.checkShard(shard, inactiveChildren.contains(shard.shard())));
     return new ClusterReport(
         diagnosis.getHealth(),
         diagnosis.isRedundancyComplete(),
@@ -102,6 +103,11 @@ final class ClusterSnapshot {
   /** Adds the names of nodes that lack their copy of a document. */
   void addNodesWithoutCopy(List<String> names) {
     nodesWithoutCopy.addAll(names);
+  }
+
+  /** Adds the children of a split that their parents are known not to have activated. */
+  void addInactiveChildren(List<Integer> shards) {
+    inactiveChildren.addAll(shards);
   }
 
   /** Adds a warning that no member's status gives to the report. */
@@ -161,11 +167,35 @@ final class ClusterSnapshot {
    * member that no shard uses stay unused.
    */
   private boolean areAllLeadersCurrent() {
-    return streamLeaders()
-            .filter(leader -> leader.gateway().membershipVersion() == membership.version())
-            .filter(leader -> leader.status().refusalCause() != RefusalCause.NO_QUORUM)
-            .count()
-        == leadersByShard.size();
+    return IntStream.range(0, leadersByShard.size()).allMatch(this::isLeaderCurrent);
+  }
+
+  private boolean isLeaderCurrent(int shard) {
+    return leadersByShard
+        .get(shard)
+        .filter(leader -> leader.gateway().membershipVersion() == membership.version())
+        .filter(leader -> leader.status().refusalCause() != RefusalCause.NO_QUORUM)
+        .isPresent();
+  }
+
+  /**
+   * Returns whether {@code shard} is an inactive child whose group has yet to start, and will start
+   * without {@code gatewayName}. A new group waits for every voter, so the drain of a lost voter
+   * cannot wait for that group.
+   */
+  private boolean willStartWithout(ShardReport shard, String gatewayName) {
+    long silentVoterCount =
+        membership.listVoterNames().stream().filter(name -> !statuses.containsKey(name)).count();
+    return inactiveChildren.contains(shard.shard())
+        && shard.leader() == null
+        && statuses.keySet().containsAll(shard.members())
+        // A majority of replicas among the silent voters could run the group unobserved.
+        && 2 * silentVoterCount <= replicaCount
+        && statuses.values().stream()
+            .allMatch(status -> status.membershipVersion() == membership.version())
+        && statuses.values().stream()
+            .flatMap(status -> findGroup(status, shard.shard()).stream())
+            .allMatch(group -> group.lastIndex() < 0 && !group.members().contains(gatewayName));
   }
 
   private ShardReport describeShard(int shard) {
@@ -224,9 +254,13 @@ final class ClusterSnapshot {
     GatewayStatus status = statuses.get(name);
     int hostedCount = (int) shards.stream().filter(shard -> shard.members().contains(name)).count();
     boolean areSuccessorsCurrent =
-        shards.stream().allMatch(shard -> shard.currentMembers().size() >= replicaCount);
-    boolean haveReplicasMoved =
-        member.draining() && hostedCount == 0 && areAllLeadersCurrent() && areSuccessorsCurrent;
+        shards.stream()
+            .filter(shard -> !willStartWithout(shard, name))
+            .allMatch(
+                shard ->
+                    isLeaderCurrent(shard.shard())
+                        && shard.currentMembers().size() >= replicaCount);
+    boolean haveReplicasMoved = member.draining() && hostedCount == 0 && areSuccessorsCurrent;
     // Every gateway keeps its vote during an upgrade, but a silent one has already stopped.
     boolean isSilentInUpgrade =
         status == null

@@ -170,11 +170,12 @@ final class Diagnosis {
     return "node " + node.name() + " lacks its copy of the credentials, membership or shard map";
   }
 
-  void checkShard(ShardReport shard) {
+  /** {@code isInactiveChild} is true if the shard's parent still serves all of its records. */
+  void checkShard(ShardReport shard, boolean isInactiveChild) {
     String subject = "shard " + shard.shard();
     RefusalCause cause = shard.refusalCause();
     if (shard.leader() == null) {
-      available = false;
+      available &= isInactiveChild;
       addRedundancyProblem(subject + " has no leader");
       return;
     }

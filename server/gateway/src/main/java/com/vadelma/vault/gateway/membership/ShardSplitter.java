@@ -251,17 +251,51 @@ public final class ShardSplitter implements AutoCloseable {
     return descriptions.stream().flatMap(description -> description.join().stream()).toList();
   }
 
+  /**
+   * Returns the children whose parent's leader confirms that it has not frozen their class. They
+   * serve no request, and hold only copies.
+   */
+  CompletableFuture<List<Integer>> fetchInactiveChildren(ShardMap map) {
+    var calls = new HashMap<Integer, CompletableFuture<Optional<SplitStatus>>>();
+    List<ChildShard> children = map.listUnsettledChildren();
+    children.forEach(child -> calls.computeIfAbsent(child.parent(), this::fetchStatus));
+    return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                listInactiveChildren(
+                    children, parent -> Objects.requireNonNull(calls.get(parent)).join()));
+  }
+
+  static List<Integer> listInactiveChildren(
+      List<ChildShard> children, Function<Integer, Optional<SplitStatus>> findParentStatus) {
+    return children.stream()
+        .filter(
+            child ->
+                findParentStatus
+                    .apply(child.parent())
+                    .map(SplitStatus::children)
+                    .filter(servingChildren -> !servingChildren.contains(child.shard()))
+                    .isPresent())
+        .map(ChildShard::shard)
+        .toList();
+  }
+
   /** The result is empty if no leader of {@code parent} answers. */
   private CompletableFuture<List<SplitStatus.Progress>> fetchProgress(int parent) {
+    return fetchStatus(parent)
+        .thenApply(status -> status.map(SplitStatus::handovers).orElse(List.of()));
+  }
+
+  private CompletableFuture<Optional<SplitStatus>> fetchStatus(int parent) {
     LeaderClaim leader = router.getLeaders().get(parent);
     if (leader == null) {
-      return CompletableFuture.completedFuture(List.of());
+      return CompletableFuture.completedFuture(Optional.empty());
     }
     return router
         .callGateway(leader.gateway(), FETCH_STATUS, parent)
-        .thenApply(SplitStatus::handovers)
+        .thenApply(Optional::of)
         .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .exceptionally(_ -> List.of());
+        .exceptionally(_ -> Optional.empty());
   }
 
   /** Returns empty if the handover to {@code child} is finished. */

@@ -19,8 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** The state of a one-shard cluster that g0 leads, from which reports are derived. */
+/** The state of a cluster whose shard 0 g0 leads, from which reports are derived. */
 final class TestCluster {
   static final String EXPIRY = "2030-01-01T00:00:00Z";
   static final long USED_BYTES = 1000;
@@ -35,6 +36,12 @@ final class TestCluster {
   final Map<String, List<String>> admissionProblems = new HashMap<>();
   final Map<String, List<String>> keyWarnings = new HashMap<>();
   final Map<String, String> gatewayVersions = new HashMap<>();
+
+  /** The gateways' views of shard 1, which has no leader. If empty, that shard does not exist. */
+  final Map<String, GroupStatus> childGroups = new HashMap<>();
+
+  final Map<String, Long> membershipVersions = new HashMap<>();
+  List<Integer> inactiveChildren = List.of();
   List<String> nonVotingGateways = List.of();
   List<String> nodesWithoutCopy = List.of();
   double minSpareRatio;
@@ -112,7 +119,9 @@ final class TestCluster {
                     null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
-    var snapshot = new ClusterSnapshot(getMembership(), 1, 3, statuses, probes);
+    var snapshot =
+        new ClusterSnapshot(getMembership(), childGroups.isEmpty() ? 1 : 2, 3, statuses, probes);
+    snapshot.addInactiveChildren(inactiveChildren);
     snapshot.addNodesWithoutCopy(nodesWithoutCopy);
     return snapshot.createReport(now, null, List.of());
   }
@@ -158,13 +167,16 @@ final class TestCluster {
         keyWarnings.getOrDefault(name, List.of()),
         EXPIRY,
         1,
-        leaderMembershipVersion,
+        membershipVersions.getOrDefault(name, leaderMembershipVersion),
         1,
         List.of(1),
         "",
         List.of(
             new ShardStatus(
                 0, 0, 0, 0, 0, 1, ShardStatus.ExtentCounts.NONE, null, isLeader ? leader : null)),
-        List.of(new GroupStatus(0, role, 1, index, index, "g0", raftMembers, "")));
+        Stream.concat(
+                Stream.of(new GroupStatus(0, role, 1, index, index, "g0", raftMembers, "")),
+                Stream.ofNullable(childGroups.get(name)))
+            .toList());
   }
 }
