@@ -16,7 +16,7 @@ A new Raft group waits for every voter, and a gateway stopped voting only when e
 ## Fix
 
 Elections are unchanged. A child is *inactive* if its parent's leader confirms that it has not frozen the child's class, so the child holds only copies.
-An inactive child without a leader makes the cluster DEGRADED. It does not block a gateway's drain if all of these hold:
+An inactive child that lacks a leader or refuses requests only makes the cluster DEGRADED. It does not block a gateway's drain if all of these hold:
 
 - No gateway that answers has a log entry of the child, or names the draining gateway as its member.
 - All of them have the current membership, so the group starts without the draining gateway. Its future members are among them.

@@ -181,7 +181,7 @@ final class Diagnosis {
     }
     if (cause != null) {
       boolean isServing = cause == RefusalCause.DISK_FULL;
-      available &= isServing;
+      available &= isServing || isInactiveChild;
       problems.add(
           subject
               + (isServing ? " refuses stores: " : " refuses requests: ")

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.gateway.membership.ClusterReport.Health;
+import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
 import com.vadelma.vault.network.ChildShard;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.SplitStatus;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,32 @@ class DrainAtSplitStartTest {
     ClusterReport report = cluster.createReport();
     assertThat(report.health()).isEqualTo(Health.DEGRADED);
     assertThat(report.problems()).contains("shard 1 has no leader");
+  }
+
+  @Test
+  void refusingShardIsUnavailableUnlessItIsAnInactiveChild() {
+    var shard =
+        new ShardReport(
+            1,
+            "g1",
+            RefusalCause.PROVIDER_UNAVAILABLE,
+            cluster.raftMembers,
+            cluster.raftMembers,
+            true,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            null);
+    var diagnosis = new Diagnosis(cluster.now, 3);
+    diagnosis.checkShard(shard, true);
+    assertThat(diagnosis.getHealth()).isEqualTo(Health.DEGRADED);
+    diagnosis.checkShard(shard, false);
+    assertThat(diagnosis.getHealth()).isEqualTo(Health.UNAVAILABLE);
   }
 
   @Test
