@@ -16,7 +16,7 @@ Cover yields to a backlog of real changes and ends with the cutover, so it canno
 
 ## Test
 `SplitWriteLeakageTest`. A provider stalls the copy by withholding 8 shares, which is its best case. Its control switches cover off, and every attack must succeed.
-True positives minus false ones, for 90 operations, with a limit of three standard errors (0.34):
+The test has 120 operations of each kind, and a limit of three standard errors (0.29). True positives minus false ones in a run with 90, for a guess above the median:
 
 | Guess | Without cover | With cover |
 | --- | --- | --- |

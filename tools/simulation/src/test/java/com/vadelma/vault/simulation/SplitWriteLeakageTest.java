@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
 class SplitWriteLeakageTest {
   private static final String MEASURE = "advantage of a guess from the child's ";
   private static final int WITHHELD_SHARE_COUNT = 8;
-  private static final int SAMPLE_COUNT = 90;
+  private static final int SAMPLE_COUNT = 120;
   private static final int LARGE_BODY_BYTES = 3000;
 
   private final SimulatedCluster root = new SimulatedCluster(1, _ -> createScenario());
@@ -118,17 +118,29 @@ class SplitWriteLeakageTest {
   }
 
   private static void assertAtChance(List<Sample> samples, Predicate<Sample> truth) {
-    guessAboveMedian(samples, Sample::logShareCount, truth).assertAtChance(MEASURE + "log shares");
-    guessAboveMedian(samples, Sample::requestCount, truth).assertAtChance(MEASURE + "requests");
+    assertThresholdAtChance(samples, Sample::logShareCount, 1, truth, "log puts");
+    assertMedianAtChance(samples, Sample::logShareCount, truth, "log shares");
+    assertMedianAtChance(samples, Sample::requestCount, truth, "requests");
   }
 
-  private static BinaryGuesses guessAboveMedian(
-      List<Sample> samples, ToIntFunction<Sample> measure, Predicate<Sample> truth) {
+  /** Many samples equal the median, so it tries them on both sides of the threshold. */
+  private static void assertMedianAtChance(
+      List<Sample> samples, ToIntFunction<Sample> measure, Predicate<Sample> truth, String name) {
     int median = samples.stream().mapToInt(measure).sorted().toArray()[samples.size() / 2];
+    assertThresholdAtChance(samples, measure, median, truth, name);
+    assertThresholdAtChance(samples, measure, median + 1, truth, name);
+  }
+
+  private static void assertThresholdAtChance(
+      List<Sample> samples,
+      ToIntFunction<Sample> measure,
+      int threshold,
+      Predicate<Sample> truth,
+      String name) {
     var guesses = new BinaryGuesses();
     samples.forEach(
-        sample -> guesses.addGuess(measure.applyAsInt(sample) > median, truth.test(sample)));
-    return guesses;
+        sample -> guesses.addGuess(measure.applyAsInt(sample) >= threshold, truth.test(sample)));
+    guesses.assertAtChance(MEASURE + name);
   }
 
   private boolean isMoving(Sample sample) {

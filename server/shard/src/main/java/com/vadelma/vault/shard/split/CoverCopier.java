@@ -66,6 +66,10 @@ final class CoverCopier {
     }
   }
 
+  void clearQueue() {
+    queue.clear();
+  }
+
   void startDueRequests() {
     var entries = queue.entrySet().iterator();
     while (entries.hasNext()

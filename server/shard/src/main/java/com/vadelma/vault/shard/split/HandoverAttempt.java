@@ -13,6 +13,7 @@ import com.vadelma.vault.shard.records.HandoverOperations;
 import com.vadelma.vault.shard.split.SplitRequest.Activate;
 import com.vadelma.vault.shard.split.SplitRequest.PutResults;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -218,6 +219,8 @@ final class HandoverAttempt {
     }
     if (phase == Phase.BLOCKING && !operations.hasPendingWrite(handover.hashClass())) {
       phase = Phase.SETTLING;
+      // Queued cover would compete with the last copies.
+      Objects.requireNonNull(records).getCover().clearQueue();
       operations.commitCommands(List.of(), this::beginDraining);
     } else if (phase == Phase.DRAINING && isComplete && isChildReachable) {
       phase = Phase.FREEZING;
