@@ -14,11 +14,11 @@ The seed's term and index came from the clock alone.
 
 ## Fix
 
-If the clock is not beyond the highest term in the backup, they come from that term plus 30 days.
+Each recovery uses the next range of four billion terms after the highest term in the backup. The clock orders only recoveries within one range.
 
 ## Test
 
-`GroupSeederTest.secondSeedWithASlowClockReplacesAnOldDisk`. It does not cover how the restorer reads the term.
+`GroupSeederTest`'s two tests of a second seed. They do not cover how the restorer reads the term.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Attempts that failed
 
-None.
+Adding 30 days only if the clock was behind that term missed the terms that a fence skips, as a second reader found.

@@ -12,7 +12,6 @@ import com.vadelma.vault.consensus.transport.CheckpointTransfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -33,8 +32,8 @@ public final class GroupSeeder {
   private static final Pattern REPLACED_PATTERN =
       Pattern.compile("shard-\\d+\\.replaced-(\\d{1,18})");
 
-  /** Exceeds the terms of any group since its seed, and its entries at 100,000 per second. */
-  private static final Duration SLOW_CLOCK_MARGIN = Duration.ofDays(30);
+  /** The terms between two recoveries. Exceeds the clock's seconds, and 2,000 gaps of a fence. */
+  private static final long TERMS_PER_RECOVERY = 4_000_000_000L;
 
   /**
    * A restored state.
@@ -75,12 +74,9 @@ public final class GroupSeeder {
     if (seed == null) {
       return;
     }
-    // Derives the term and the index from the clock, so that they exceed those of any old disk that
-    // comes back later. After an earlier seed, lastTerm shows a clock that is behind that seed's.
-    Instant time =
-        now.getEpochSecond() > seed.lastTerm()
-            ? now
-            : Instant.ofEpochSecond(seed.lastTerm()).plus(SLOW_CLOCK_MARGIN);
+    // The term and the index must exceed those of any old disk that comes back later. So they are
+    // in the range after that of the backup, where the clock orders repeated recoveries.
+    Instant time = now.plusSeconds((seed.lastTerm() / TERMS_PER_RECOVERY + 1) * TERMS_PER_RECOVERY);
     TermIndex lastEntry = TermIndex.valueOf(time.getEpochSecond(), time.toEpochMilli() * 100);
     LogEntryProto configuration =
         LogEntryProto.newBuilder()

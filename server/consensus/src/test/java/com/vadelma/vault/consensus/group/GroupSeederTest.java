@@ -61,6 +61,26 @@ class GroupSeederTest {
     }
   }
 
+  /**
+   * A gateway that starts without a leader can raise the term by a million, unknown to a backup.
+   */
+  @Test
+  void secondSeedExceedsTermsThatTheBackupLacks() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Seed first = commitAndStop(cluster);
+      seedMembers(cluster, first, 3, Instant.now().plusSeconds(1_000_000));
+      long raisedTerm = commitAndStop(cluster).lastTerm();
+      cluster.nodes.getLast().saveDisk();
+      Checkpoint checkpoint = commitAndStop(cluster).checkpoint();
+      seedMembers(cluster, new Seed(checkpoint, raisedTerm - 1_000_100), 2);
+      cluster.nodes.getLast().rollBackDisk();
+
+      cluster.startAll();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
   @Test
   void seededMajorityServesAfterAnOverrideAndAdmitsALateMember() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
