@@ -14,3 +14,5 @@ No request waits for the search, because a silent host would turn the reason in 
 **Cost.** One connection a second from each transport to each other host, while the server is refused.
 
 **Attempts that failed.** None.
+
+A second reader found that the search could also lead to an old primary that still has standbys. It now skips hosts on an older timeline; see `gatewayDoesNotLeaveAPromotedPrimaryForAnOlderTimeline`.

@@ -3,6 +3,7 @@ package com.vadelma.vault.postgresql;
 import com.vadelma.vault.common.PostgresqlConnection;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -66,13 +67,22 @@ final class Connector {
 
   /**
    * Makes later connections start with another host, if its commits are durable. An old primary
-   * that has restarted accepts connections, but has lost its standbys.
+   * that has restarted accepts connections, but has lost its standbys. A host on an older timeline
+   * is such a primary, whatever its standbys are.
    */
   void searchDurableHost(PostgresqlConnection settings) throws SQLException {
     String lastUrl = LAST_HOST_URLS.get(settings.url());
+    List<String> urls = splitUrl(settings.url());
+    if (lastUrl == null || urls.size() == 1) {
+      return;
+    }
     Properties properties = createProperties(settings);
-    for (String url : splitUrl(settings.url())) {
-      if (lastUrl != null && !url.equals(lastUrl) && isDurableHost(url, properties, settings)) {
+    long minTimeline;
+    try (Connection connection = DriverManager.getConnection(lastUrl, properties)) {
+      minTimeline = readTimeline(connection);
+    }
+    for (String url : urls) {
+      if (!url.equals(lastUrl) && isDurableHost(url, properties, settings, minTimeline)) {
         LAST_HOST_URLS.put(settings.url(), url);
         return;
       }
@@ -80,14 +90,26 @@ final class Connector {
   }
 
   private static boolean isDurableHost(
-      String url, Properties properties, PostgresqlConnection settings) {
+      String url, Properties properties, PostgresqlConnection settings, long minTimeline) {
     try (Connection connection = DriverManager.getConnection(url, properties);
         Statement statement = connection.createStatement()) {
       Session.checkDurability(
           statement.executeQuery(Statements.formatDurabilityCheck(settings.requiresStandby())));
-      return true;
+      return readTimeline(connection) >= minTimeline;
     } catch (SQLException _) {
       return false;
+    }
+  }
+
+  /** The name of a WAL file starts with its timeline, in eight hexadecimal digits. */
+  private static long readTimeline(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result =
+            statement.executeQuery(
+                "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()),"
+                    + " 8))::bit(32)::bigint")) {
+      result.next();
+      return result.getLong(1);
     }
   }
 

@@ -211,6 +211,23 @@ class PostgresqlStandbyTest {
     }
   }
 
+  @Test
+  void gatewayDoesNotLeaveAPromotedPrimaryForAnOlderTimeline()
+      throws IOException, SQLException, InterruptedException {
+    try (var promoted = primary.startStandby("c")) {
+      promoted.promoteStandby();
+      promoted.setSetting(STANDBY_NAMES, "ANY 1 (d)");
+      String url = PostgresqlServer.formatUrl(promoted.getPort(), primary.getPort());
+      client.setConnection(new PostgresqlConnection(url, "vault", "unused", null, null));
+
+      // The gateway searches the other hosts once a second.
+      for (int attempt = 0; attempt < 12; attempt++) {
+        client.assertPutIsRefused("standby d");
+        Thread.sleep(250);
+      }
+    }
+  }
+
   /** A paused standby has a connection that flushes nothing, like one that lingers. */
   @Test
   void lingeringConnectionIsNotRecordedAsADuplicate() throws IOException, SQLException {
