@@ -6,48 +6,35 @@
 
 These are known from reading the code, unless a line says otherwise.
 
-- A member that was paused while its two peers lost their disks does not wait for silent nodes before it serves. A first leader misses a backup that only two providers hold, if two machines of both are down.
-- With five replicas, two disks that roll back at once can [hide a paused leader's term](vote-threshold.md#limits).
-- A gateway that misses three removals or drains of gateways can propose a document change to a majority that does not overlap the current one.
-- A node that is low on space deletes extents whose release is backed up but not yet proven.
-- An import that is killed, and has no checkpoint or has records of 2 MiB or more, can be overtaken by its own delayed store if it is rerun within two minutes.
-- An unindented NDJSON resource that is truncated just after a nested object, with records behind it, looks like a record after a truncated line.
-- A proxy's copy of a write without a key or a condition can apply twice. A token that is revoked between two copies gets 401.
-- Two PostgreSQL standbys with one name that no gateway sees together cannot be detected.
-- The audit rollback check misses a run that ends before another gateway learns of it, and a rollback of all gateways at once.
+- A gateway with an old membership is refused only once a change of the voters is committed. Two such changes in a row that both end in 504 are not covered.
+- A proxied conditional write's deadline starts after its upload, so a first copy that is delayed by over ten minutes can apply after a 412.
+- A recovery from a backup without log entries does not know the terms of earlier recoveries, so a disk from between them can win.
 
 ## Only with data or nodes of 0.3.0
 
-- Gateways of 0.3.0 check no write deadline, and adopt no announced term. A starting member can then wait for a silent gateway until they restart.
+- Gateways of 0.3.0 check no write deadline, name no voters in their votes, and adopt no announced term. A starting member can then wait for a silent gateway until they restart.
 - On a backup that 0.3.0 wrote, an old directory passes if one provider has rolled back too, and a torn last batch waits for two silent nodes. Both end once a leader of 0.4.0 has served.
-- Repair can copy a forged share of an extent that 0.3.0 wrote, until the sweep replaces it. PostgreSQL shares of 0.3.0 that lose their count rows need the operator's SQL.
-- `import` of 0.3.0 may store the white space that marks a plain stream export with its first record.
-- A JSON document whose version number was damaged upwards before the first start of 0.4.0 looks like a change.
+- A node of 0.3.0 can copy a forged share in a repair. PostgreSQL shares of 0.3.0 that lose their count rows need the operator's SQL.
 - A split that a gateway of 0.3.0 accepted drops its old copies only once the child's leader runs 0.4.0.
 
 ## Security and erasure
 
-- Colliding JSON keys (CVE-2026-160080 and 160388 in Jackson) can slow the parsing of one body of a client with a valid token; see [dependencies.md](dependencies.md).
-- If all gateways restart after an override while the missing one is still away, its return can undo later changes of the credentials.
-- A restarted gateway that reaches no honest peer within 2 s accepts a revoked gateway certificate.
-- If the reply to `credentials issue` is lost and another administrator revokes the name before the retry, the command issues it again with a new token. A tester reproduced this.
-- `erased_before` does not cover removed members, or a data-only load into existing PostgreSQL tables.
+- `erased_before` does not cover a data-only load into existing PostgreSQL tables. It may pass a deleted record that a parent shard keeps for a placeholder.
+- A split's cover traffic pauses while the copies of clients' changes have a backlog.
+- Any failed answer of a peer counts as the announcement of an audit start.
 
 ## Outages and wrong reports
 
-- A vote threshold is not lowered while any gateway is silent. Five replicas wait for a dead gateway if another has an empty disk and the rest restart.
-- With five replicas and the leader down, a restarted member waits for a peer whose disk is full to adopt a new term. New in 0.4.0.
-- A drained gateway that is stopped and not yet removed blocks a split.
-- One share that all copies have lost blocks the repair of its batch, until the sweep rewrites it.
-- A leader keeps its shard if its path to a provider carries one share but no larger put. With a path that carries none, the handover takes up to 20 s instead of 3 s.
-- After an audit disk is replaced, `audit search` without `--from` keeps exiting with 1.
-- A PostgreSQL member that is added again under a removed member's name may be refused for its old `database_id`.
-- A split does not check a PostgreSQL member's space.
+- Five replicas wait for a dead gateway if another has an empty disk and the rest restart.
+- A lost gateway cannot be drained while a new child shard names it as a member and has no leader.
+- `status` reports writes that failing full backups block only as a backup extent that lacks a copy.
+- `recover` tries every pad for each fallback batch. After 170 s of failing full backups, a tester measured 76 s for 2,663 records.
+- A leader keeps its shard if its path to a provider carries a log batch but no flush. With a path that carries no put, the handover takes up to 20 s instead of 3 s.
+- A split checks a PostgreSQL member's space only if it has `capacity_mib`.
 - Data extents are not swept while leaders change faster than they refill, unless space is low. While full backups keep failing, each change of leader adds about 1.5 s of backed-up log.
-- A proxied write's refusal is audited as 504, so `restore` may call its record unrestorable. One such record stops the run's repeated recreations, with exit code 6.
-- `status` and `safe-to-stop` do not count the providers' copies of the credentials. A missing copy is replaced within 2 s.
-- A change of the largest credentials has a reply of 12 MB and 10 s for it, so a slow link gives 503.
-- A node whose listen address is not yet assigned exits with 2, which systemd does not restart.
+- One record with an unknown outcome stops `restore`'s repeated recreations, with exit code 6.
+- `status` and `safe-to-stop` count an outdated copy of the credentials at a provider. It is replaced within a minute.
+- A relayed call has 10 s for the relay's own link, so a change of the largest credentials can give 503 there.
 
 ## Seen and never traced
 
@@ -55,9 +42,9 @@ On 0.4.0:
 
 - After a rolling upgrade and restarts, a split under load was unfinished after 60 s; a new cluster took 12 s.
 - On starved cores, small requests took over 10 s, stores of 16 MiB outlasted the client's timeout, and several acceptance tests failed.
-- In one of five runs, repair copied 6 of 31 forged shares from its only source. They may have been uncommitted; all records were intact.
-- A follower with a full disk was chosen for a transfer of leadership, and its election failed.
-- When an old PostgreSQL primary restarted while the new one was briefly down, the gateways refused requests until it was stopped.
+- On starved cores, one of ten handovers refused five stores with `overloaded`. Release 0.3.0 refused none beside it, and both had waits of about 6 s.
+- During replacements of a provider that was low on space, one to seven deletes ended in 504 without a fault.
+- `BackupTest.statusCountsALostBackupCopy` failed in 2 of 120 runs while its fixture was unseeded.
 
 On 0.3.0:
 
@@ -66,5 +53,3 @@ On 0.3.0:
 - Waits of 13 to 17 s followed a gateway's return and the loss of provider machines, and 24 Raft groups once stalled for 90 s.
 - On starved cores, leadership flapped.
 - One of eight failed simulation seeds has no recorded cause.
-
-Two leakage checks are [still looser](loosened-checks.md) than they were: the null samples for charts, and the control of relocations.
