@@ -15,7 +15,7 @@ excuses only the wrong case.
 | The split's timeout (6caf98e9) | Confirmed | The 4 s were the load's setting and no promise. One attempt must succeed within the command line's 10 s. Why the call once took over 4 s is unknown. |
 | Null samples (b048b3ad) | Confirmed for records; narrowed for charts | The provider knows the time, so the null sample must share it. A neighbour that overlaps any round of the query has some of its reads, and is now excluded. `KnownTimeTestsTest` has overlapping charts. |
 | Control of relocations (870b4e6b) | Restored | The control without the relocation floor and the pad pool is back, beside the other. It scores 0.024 to 0.052 on eight seeds, so the product's row has the stricter limit of 0.018, chosen after those results. |
-| `FailoverTest.refillDoesNotDelayFetches` | Replaced, not yet read | It failed if one of its fetches hit a record that was retired after the successor's last update: 1 of 10 other request sequences did, without log padding too. Only those fetches are excused, and such records must be under 3%. |
+| `FailoverTest.refillDoesNotDelayFetches` | Replaced | It failed if one of its fetches hit a record that was retired after the successor's last update: 1 of 10 other request sequences did, without log padding too. Only those fetches may take 3 s. Such records must be under 3%, and none may have been in the pool 0.1 s earlier. |
 | Popular records (43b96791), read only | Stricter | Three standard errors of all batches are a lower rate than those of a sample. |
 | `BatchGetTest` | Replaced | The old bound forbade the lookups that W5 needs for a 404. Body reads must be exactly 8, not at most 72, and lookups at most one for each id. |
 | `AdministrationTest` | Replaced | It expected service from two restarted gateways of three, which was H3. It checks both ways back: the third gateway and the override. |

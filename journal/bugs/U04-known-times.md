@@ -11,7 +11,7 @@ On 200,000 records, a chart's previous access is named up to 8% of the time.
 A record is flushed within the pool's delay of its last access, so the age of a label that is read dates that access.
 
 ## Fix
-None yet. It probably takes an oblivious store. One attempt below halves the leak, and is not in the product yet.
+Shared delays, below, about halve the leak of charts; `PoolDelaysTest` checks them. The rest probably takes an oblivious store.
 
 ## Test
 The limit of 0.02 for naming now applies to 200,000 records too, so the full suite fails. `KnownLeaksTest` has three expected failures
@@ -28,13 +28,13 @@ One run each, on 200,000 records at a load of 30 with seed 1. Earlier ones are i
 | Change | A record | A chart | At 1% false positives | Naming |
 | --- | --- | --- | --- | --- |
 | Before the padding of U1 | 0.004 | 0.065 | 0.45 | 0.058 |
-| **The product** | 0.004 | 0.066 | 0.45 | 0.066 |
+| With that padding | 0.004 | 0.066 | 0.45 | 0.066 |
 | A longest delay of all live pages | 0.004 | 0.061 | 0.45 | 0.060 |
 | The same, with 1/8 of the shard in the pool | 0.002 | 0.018 | 0.16 | 0.019 |
-| Shared delays | 0.004 | 0.036 | 0.29 | 0.038 |
+| **Shared delays, kept** | 0.004 | 0.036 | 0.29 | 0.038 |
 
 - Memory ends the delays, so a longer bound alone gains nothing. Four times the memory barely meets the limit, exceeds `cache_mib`, and
   lengthens the refill.
 - *Shared delays:* the entries of 256 retired pages share one draw for each fragment index, and add a jitter of 0.15 of the longest delay. A chart's
-  flush times then no longer average out. That run had a longest delay of half the live pages. On 1,000,000 records it scored 0.029, 0.25 and
+  flush times then no longer average out. Its runs had a longest delay of half the live pages, and reflected delays at 0, not 0.03. On 1,000,000 records it scored 0.029, 0.25 and
   0.006 for charts. The attacker does not model the sharing, and one who knows a neighbouring access learns the draw.

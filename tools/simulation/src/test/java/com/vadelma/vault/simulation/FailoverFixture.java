@@ -25,12 +25,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** One shard behind a {@link LimitedLink} in virtual time, with open-loop fetches and stores. */
@@ -224,6 +226,26 @@ final class FailoverFixture {
       events.runFor((long) (random.nextExponential() * SECONDS.toNanos(1) / rate));
       sender.accept(keys.drawIndex(events.getNowNanos()), random.nextDouble() < fetchShare);
     }
+  }
+
+  /**
+   * Returns a test of whether a record is still in the page from which the leader's pool holds it
+   * after {@code millis}.
+   */
+  IntPredicate scheduleSnapshotOfPool(long millis) {
+    var slotsByTag = new HashMap<RecordTag, Long>();
+    events.schedule(
+        MILLISECONDS.toNanos(millis),
+        () ->
+            getLeaderState()
+                .getCopy()
+                .streamEntries()
+                .forEach(entry -> slotsByTag.put(entry.tag(), entry.sourceSlot())));
+    return index -> {
+      RecordTag tag = computeTag(index);
+      long address = replica.getDirectory().getRecords().findRecord(tag).address();
+      return Long.valueOf(address).equals(slotsByTag.get(tag));
+    };
   }
 
   /** Returns the indexes of the records that are in neither an unread page nor the pool's copy. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -40,10 +41,13 @@ class FailoverTest {
   @Test
   void refillDoesNotDelayFetches() throws IOException {
     shard.addSuccessor(ShardObserver.NONE);
+    IntPredicate wasPooled = shard.scheduleSnapshotOfPool(900);
     shard.sendOperations(3000, 1);
     shard.link.inbound.bytesPerSecond = 15e6;
     shard.promoteSuccessor();
     Set<Integer> uncopied = shard.findUncopiedRecords();
+    assertThat(IntStream.range(0, 10_000).filter(wasPooled)).as("pooled records").isNotEmpty();
+    assertThat(uncopied).as("records that were pooled 0.1 s earlier").noneMatch(wasPooled::test);
     var results = new Results();
     var uncopiedResults = new Results();
     shard.sendOperations(
@@ -57,6 +61,9 @@ class FailoverTest {
 
     assertThat(uncopied).as("records of the last 0.1 s").hasSizeLessThan(300);
     assertThat(results.successCount + uncopiedResults.successCount).isEqualTo(30);
+    if (uncopiedResults.successCount > 0) {
+      assertThat(uncopiedResults.getLatencyMillis(1)).isLessThan(MAX_WAIT_MILLIS);
+    }
     assertThat(results.getLatencyMillis(1)).isLessThan(750);
   }
 

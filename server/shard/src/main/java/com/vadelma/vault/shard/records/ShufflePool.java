@@ -89,6 +89,7 @@ public class ShufflePool {
 
   private final TimingWheel<PooledEntry> waiting = new TimingWheel<>();
   private final ReadyEntries<PooledEntry> ready = new ReadyEntries<>();
+  private final PoolDelays delays = new PoolDelays();
   private int entryCount;
   private double clock;
   private long totalBytes;
@@ -193,7 +194,7 @@ public class ShufflePool {
     }
     PoolCopy.Node node = copy.addEntry(copied);
     if (node.pooled == null || node.pooled.epoch != context.epoch) {
-      double dueTime = clock + PoolDelays.drawRemainingDelay(maxDelay, context.random);
+      double dueTime = clock + delays.drawDelay(entry.fragmentIndex(), maxDelay, context.random);
       var pooled = new PooledEntry(context.epoch, tag, entry, sourceSlot, dueTime);
       node.pooled = pooled;
       entryCount++;
@@ -238,6 +239,7 @@ public class ShufflePool {
   public void onPagesRetired(int pageCount) {
     clock += (double) pageCount / Math.max(1, context.computeMaxPoolDelay());
     rewrites.onPagesRetired(pageCount);
+    delays.onPagesRetired(pageCount);
   }
 
   /** Makes the entries ready whose delay has ended, and updates the credit and the cache's size. */

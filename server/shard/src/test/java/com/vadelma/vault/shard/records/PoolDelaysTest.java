@@ -3,8 +3,10 @@ package com.vadelma.vault.shard.records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +32,27 @@ class PoolDelaysTest {
     }
     assertThat(actual[0]).isPositive();
     assertThat(actual[SAMPLE_COUNT - 1]).isLessThanOrEqualTo(1 - elapsedTime);
+  }
+
+  @Test
+  void entriesShareADrawOnlyWithinOneFragmentIndexAndFewRetiredPages() {
+    var random = new SplittableRandom(1);
+    var delays = new PoolDelays();
+    var neighborGaps = new DoubleSummaryStatistics();
+    var fragmentGaps = new DoubleSummaryStatistics();
+    var laterGaps = new DoubleSummaryStatistics();
+    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+      double delay = delays.drawDelay(0, 1, random);
+      neighborGaps.accept(Math.abs(delay - delays.drawDelay(-1, 1, random)));
+      fragmentGaps.accept(Math.abs(delay - delays.drawDelay(1, 1, random)));
+      delays.onPagesRetired(256);
+      laterGaps.accept(Math.abs(delay - delays.drawDelay(0, 1, random)));
+    }
+
+    assertThat(neighborGaps.getMax()).isBetween(0.1, 0.15);
+    // Two independent values of Beta(2, 4) differ by 0.2 on average.
+    assertThat(fragmentGaps.getAverage()).isCloseTo(0.2, within(0.02));
+    assertThat(laterGaps.getAverage()).isCloseTo(0.2, within(0.02));
   }
 
   private static double[] sortSamples(DoubleStream samples) {
