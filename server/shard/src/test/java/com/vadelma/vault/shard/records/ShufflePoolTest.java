@@ -92,12 +92,14 @@ class ShufflePoolTest {
 
   @Test
   void delaysFollowTheDistributionUpToTheLongest() {
-    IntStream.range(0, 1000).forEach(id -> storeRecord(id, 1, 10));
-
-    var releasedCounts = new ArrayList<Integer>();
-    for (int quarter = 0; quarter < 4; quarter++) {
-      pool.onPagesRetired(MAX_DELAY_PAGES / 4);
-      releasedCounts.add(packDueEntries().size());
+    var releasedCounts = new ArrayList<>(List.of(0, 0, 0, 0));
+    // One at a time, because simultaneous entries share a draw.
+    for (int id = 0; id < 1000; id++) {
+      storeRecord(id, 1, 10);
+      for (int quarter = 0; quarter < 4; quarter++) {
+        pool.onPagesRetired(MAX_DELAY_PAGES / 4);
+        releasedCounts.set(quarter, releasedCounts.get(quarter) + packDueEntries().size());
+      }
     }
 
     assertThat(releasedCounts)
@@ -110,15 +112,20 @@ class ShufflePoolTest {
 
   @Test
   void eventsWithoutRetiredPagesEndNoDelay() {
-    IntStream.range(0, 4000).forEach(id -> storeRecord(id, 1, 10));
-    pool.onPagesRetired(MAX_DELAY_PAGES / 4);
-    assertThat(packDueEntries()).isNotEmpty();
+    // Spans nine shared draws, so that some entries are due and others still wait.
+    int dueCount = 0;
+    for (int id = 0; id < 4000; id++) {
+      storeRecord(id, 1, 10);
+      pool.onPagesRetired(id % 500 == 250 ? MAX_DELAY_PAGES / 4 : 0);
+      dueCount += packDueEntries().size();
+    }
+    assertThat(dueCount).isBetween(1, 3999);
 
     for (int event = 0; event < 50_000; event++) {
       assertThat(packDueEntries()).isEmpty();
     }
 
-    assertThat(pool.getClock()).isEqualTo(0.25);
+    assertThat(pool.getClock()).isEqualTo(2);
   }
 
   @Test
