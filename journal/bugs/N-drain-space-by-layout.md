@@ -26,4 +26,6 @@ A drain within one operator needs space for the present layout.
 
 ## Attempts that failed
 
+Comparing the present layout with the sum of the capacities let one large node count for several copies, as a second tester found.
+
 The first test first stored four batches, which no capacity allowed with the fix and refused without it: a freshly loaded shard also reserves space for its own growth. It stores one.

@@ -60,10 +60,6 @@ record SpaceCheck(ClusterReport report) {
     long[] capacities =
         redundancy.sumByFailureDomain(
             nodes, node -> findCapacityBytes(node).orElse(minCapacityBytes.get()));
-    double usableBytes =
-        Arrays.stream(capacities)
-            .mapToDouble(bytes -> Math.min((double) bytes, Math.ceil(columnBytes)))
-            .sum();
     double requiredBytes = columnBytes * redundancy.nodeCount();
     // Peers copy an extent in its present layout, which may be narrower than that of new ones.
     double presentBytes =
@@ -71,18 +67,26 @@ record SpaceCheck(ClusterReport report) {
             .filter(node -> nodes.stream().anyMatch(node::isPeerOf))
             .mapToDouble(this::getUsedBytes)
             .sum();
-    return describeShortage(provider, "the layout " + redundancy, requiredBytes, usableBytes)
+    int presentNodeCount =
+        Math.min(redundancy.nodeCount(), estimatePresentLayout(provider).nodeCount());
+    return describeShortage(
+            provider, "the layout " + redundancy, requiredBytes, redundancy.nodeCount(), capacities)
         .or(
             () ->
                 describeShortage(
                     provider,
                     "the present layout",
                     presentBytes + requiredBytes * (1 - 1 / growthFactor),
-                    Arrays.stream(capacities).asDoubleStream().sum()));
+                    presentNodeCount,
+                    capacities));
   }
 
+  /** Each of the failure domains' {@code capacities} holds at most one of the columns. */
   private static Optional<String> describeShortage(
-      int provider, String layout, double requiredBytes, double usableBytes) {
+      int provider, String layout, double requiredBytes, int columnCount, long[] capacities) {
+    double columnBytes = Math.ceil(requiredBytes / columnCount);
+    double usableBytes =
+        Arrays.stream(capacities).mapToDouble(bytes -> Math.min((double) bytes, columnBytes)).sum();
     if (usableBytes >= requiredBytes) {
       return Optional.empty();
     }
@@ -157,16 +161,24 @@ record SpaceCheck(ClusterReport report) {
   }
 
   private double estimateShareBytes(int provider) {
-    List<StorageMember> nodes =
-        report.membership().nodes().stream().filter(node -> node.provider() == provider).toList();
-    double minBytes =
-        MIN_LOADED_FRACTION * nodes.stream().mapToLong(this::getUsedBytes).max().orElse(0);
-    Redundancy redundancy =
-        Redundancy.forStripes(
-            nodes.stream().filter(node -> getUsedBytes(node) >= minBytes).toList());
-    return nodes.stream().mapToDouble(this::getUsedBytes).sum()
+    Redundancy redundancy = estimatePresentLayout(provider);
+    return listNodes(provider).stream().mapToDouble(this::getUsedBytes).sum()
         * redundancy.width()
         / redundancy.nodeCount();
+  }
+
+  private Redundancy estimatePresentLayout(int provider) {
+    List<StorageMember> nodes = listNodes(provider);
+    double minBytes =
+        MIN_LOADED_FRACTION * nodes.stream().mapToLong(this::getUsedBytes).max().orElse(0);
+    return Redundancy.forStripes(
+        nodes.stream().filter(node -> getUsedBytes(node) >= minBytes).toList());
+  }
+
+  private List<StorageMember> listNodes(int provider) {
+    return report.membership().nodes().stream()
+        .filter(node -> node.provider() == provider)
+        .toList();
   }
 
   private long getUsedBytes(StorageMember node) {

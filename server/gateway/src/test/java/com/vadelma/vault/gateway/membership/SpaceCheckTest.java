@@ -62,6 +62,16 @@ class SpaceCheckTest {
   }
 
   @Test
+  void oneLargePeerHoldsOnlyOneCopyOfThePresentLayout() {
+    setNodes(3, 4, 0, 1000);
+    setNodes(4, 9, 0, 23);
+    assertThat(listDrainObstacles(3)).singleElement().asString().contains("only 175 MiB");
+
+    setNodes(4, 9, 0, 24);
+    assertThat(listDrainObstacles(3)).isEmpty();
+  }
+
+  @Test
   void nodesOfOneMachineHoldOneCopyTogether() {
     setNodes(3, 5, 0, 1000);
     setNodes(5, 7, 0, 40);
