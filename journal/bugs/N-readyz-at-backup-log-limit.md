@@ -15,13 +15,16 @@ The [limit on the log](N-backup-growth.md) interrupts the backup, and a leader w
 ## Fix
 
 Once a full backup has failed, an interrupted backup is a write fault. The shard counts as served, and `/readyz` at its leader names the fault.
-The missing full backup counts as a backup extent that lacks a copy, so `status` is degraded.
+`status` is degraded and says that the shard refuses stores and deletes. The missing full backup also counts as a backup extent that lacks a copy, which blocks `safe-to-stop`.
+
+Key retirement and the erasure time count such a shard as served. Neither advances wrongly: the shard reports its backup's key generation, and the nodes still list its last full backup.
 
 Twin: the same holds for any other interruption, as after a recovery. Before the first failure, the shard still counts as starting.
 
 ## Test
 
-`BackupGrowthTest.logStopsGrowingWhileFullBackupsFail`.
+`BackupGrowthTest.logStopsGrowingWhileFullBackupsFail`, its two `blockedBackup` tests, and `ClusterReportTest.blockedBackupIsDegradedAndNamed`.
+`ErasureTrackerTest.timeWaitsForTheDeletionOfOlderBackups` shows that a listed backup stops the time.
 
 ## Cost
 

@@ -86,6 +86,9 @@ final class ClusterSnapshot {
         .filter(node -> !node.drained() && nodesWithoutCopy.contains(node.name()))
         .forEach(diagnosis::addMissingCopy);
     shards.forEach(shard -> diagnosis.checkShard(shard, inactiveChildren.contains(shard.shard())));
+    streamLeaders()
+        .filter(leader -> leader.status().writeFaults().backupBlocked())
+        .forEach(leader -> diagnosis.addBlockedBackup(leader.shard().shard()));
     return new ClusterReport(
         diagnosis.getHealth(),
         diagnosis.isRedundancyComplete(),

@@ -208,6 +208,11 @@ final class Diagnosis {
     }
   }
 
+  void addBlockedBackup(int shard) {
+    addRedundancyProblem(
+        "shard " + shard + " refuses stores and deletes, because its full backups fail");
+  }
+
   static String describeBackupBacklog(ShardReport shard) {
     return "shard %d has %d backup extents that lack a copy"
         .formatted(shard.shard(), shard.backupBacklogExtents());

@@ -37,6 +37,17 @@ class ClusterReportTest {
   }
 
   @Test
+  void blockedBackupIsDegradedAndNamed() {
+    cluster.writeFaults = ShardStatus.WriteFaults.NONE.withBackupBlocked(true);
+
+    ClusterReport report = cluster.createReport();
+
+    assertThat(report.problems())
+        .containsExactly("shard 0 refuses stores and deletes, because its full backups fail");
+    assertThat(report.health()).isEqualTo(Health.DEGRADED);
+  }
+
+  @Test
   void anyOneNodeOfAHealthyClusterMayStop() {
     ClusterReport report = cluster.createReport();
     assertThat(report.health()).isEqualTo(Health.HEALTHY);
