@@ -16,9 +16,12 @@ A child that was not yet active counted as a served shard.
 
 Readiness needs an active shard that accepts operations.
 
+Twin: `vadelma_unavailable_shards` counted a child without a leader before the split had started, and so raised a critical alert while all records were served.
+It now counts only started shards. A started child without a leader still counts, because the router cannot tell whether it is active.
+
 ## Test
 
-`RouterStatusTest`.
+`RouterStatusTest` and `UnavailableShardsMetricTest`.
 
 ## Cost
 

@@ -39,9 +39,12 @@ public record Readiness(
         && streamStatuses().allMatch(status -> status.isAnyShardServed(countShards()));
   }
 
-  /** Returns the number of shards whose operations this gateway would refuse now. */
+  /**
+   * Returns the number of shards whose operations this gateway would refuse now. The children of a
+   * split that has not started have no records, and so no operations.
+   */
   public long countUnavailableShards() {
-    return IntStream.range(0, countShards())
+    return IntStream.range(0, documents.getShardMap().get().startedShardCount())
         .filter(shard -> !streamStatuses().allMatch(status -> status.acceptsOperations(shard)))
         .count();
   }
