@@ -14,15 +14,16 @@ Only the backup of the shards was counted.
 
 ## Fix
 
-Each report lists the copies at the nodes. A node that answers without one is a redundancy problem. A copy of an older version still counts, until the check that runs every minute replaces it.
+Each report lists the copies at the nodes. A node that answers without one is a redundancy problem. So is one that has only authentic copies older than the gateway's last backup, as after a missed change or a rollback.
+The same check makes the gateways replace that copy within 2 s instead of a minute. An unreadable copy still counts for up to a minute, because another gateway may be writing it.
 
 ## Test
 
-`DocumentCopyCheckTest` and `MissingDocumentCopyTest`.
+`DocumentBackupTest`, `DocumentCopyCheckTest` and `MissingDocumentCopyTest`.
 
 ## Cost
 
-Up to three listings at each of twelve nodes for each report.
+Up to three listings at each of twelve nodes for each report. A copy is read only if its node lists none that the gateway has verified as current.
 
 ## Attempts that failed
 

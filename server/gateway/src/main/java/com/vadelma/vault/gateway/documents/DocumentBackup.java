@@ -7,15 +7,19 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.documents.DocumentCopies.Copy;
+import com.vadelma.vault.gateway.documents.DocumentCopies.VerifiedCopy;
+import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -46,6 +50,12 @@ public final class DocumentBackup<T> {
   private final int blockBytes;
   private final Duration period;
   private final StorageTransport transport;
+
+  /** The highest version for which {@link #writeValue} has returned, whatever its result. */
+  private final AtomicLong attemptedVersion = new AtomicLong();
+
+  /** Saves the read of a copy for as long as its node lists the extent. */
+  private final Map<Integer, VerifiedCopy> verifiedCopiesByNodeId = new ConcurrentHashMap<>();
 
   public DocumentBackup(
       DocumentType<T> type, Keyring keyring, ShardSettings settings, StorageTransport transport) {
@@ -110,24 +120,27 @@ public final class DocumentBackup<T> {
         selectNodes(membership)
             .map(nodes -> nodes.stream().map(node -> startWrite(node, copy)).toList())
             .toList();
-    return writesByProvider.stream()
-        .filter(
-            writes -> 2 * writes.stream().filter(CompletableFuture::join).count() > writes.size())
-        .count();
+    long providerCount =
+        writesByProvider.stream()
+            .filter(
+                writes ->
+                    2 * writes.stream().filter(CompletableFuture::join).count() > writes.size())
+            .count();
+    attemptedVersion.accumulateAndGet(type.getVersion(value), Math::max);
+    return providerCount;
   }
 
-  /** Returns the names of the chosen nodes that answer that they have no copy. Reads no copy. */
-  List<String> listEmptyNodes(Membership membership) {
+  /**
+   * Returns the names of the chosen nodes that answer, and have no copy or only ones older than the
+   * last {@link #writeValue}. Reads only the copies of nodes that list no verified current one.
+   */
+  List<String> listNodesWithoutCopy(Membership membership) {
     List<StorageMember> nodes = selectNodes(membership).flatMap(List::stream).toList();
-    var checks = nodes.stream().map(this::startEmptinessCheck).toList();
+    var checks = nodes.stream().map(this::startCopyCheck).toList();
     return IntStream.range(0, nodes.size())
         .filter(index -> checks.get(index).join())
         .mapToObj(index -> nodes.get(index).name())
         .toList();
-  }
-
-  boolean hasEmptyNode(Membership membership) {
-    return !listEmptyNodes(membership).isEmpty();
   }
 
   /** Chooses each provider's oldest nodes, which an outdated membership is most likely to name. */
@@ -140,16 +153,37 @@ public final class DocumentBackup<T> {
         .map(nodes -> nodes.stream().limit(NODES_PER_PROVIDER).toList());
   }
 
-  private CompletableFuture<Boolean> startEmptinessCheck(StorageMember node) {
+  private CompletableFuture<Boolean> startCopyCheck(StorageMember node) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return openCopies(node, WRITE_TIMEOUT).listExtents().isEmpty();
+            return isCopyMissingOrOutdated(node);
           } catch (IOException e) {
             return false;
           }
         },
         Thread::startVirtualThread);
+  }
+
+  private boolean isCopyMissingOrOutdated(StorageMember node) throws IOException {
+    long expectedVersion = attemptedVersion.get();
+    VerifiedCopy verified = verifiedCopiesByNodeId.get(node.id());
+    DocumentCopies<T> copies = openCopies(node, WRITE_TIMEOUT);
+    List<ExtentSummary> listing = copies.listExtents();
+    if (listing.isEmpty()) {
+      return true;
+    }
+    if (expectedVersion == 0
+        || (verified != null
+            && verified.version() >= expectedVersion
+            && listing.stream().anyMatch(summary -> summary.extent().equals(verified.extent())))) {
+      return false;
+    }
+    // Another gateway may be writing or deleting an unreadable extent, so only an authentic older
+    // copy counts as outdated.
+    Optional<VerifiedCopy> newest = copies.findNewestCopy(listing);
+    newest.ifPresent(copy -> verifiedCopiesByNodeId.put(node.id(), copy));
+    return newest.filter(copy -> copy.version() < expectedVersion).isPresent();
   }
 
   private CompletableFuture<Void> startRead(
@@ -171,7 +205,8 @@ public final class DocumentBackup<T> {
           try {
             // Accepts a copy of up to two periods' age, so that gateways whose clocks differ do not
             // delete each other's copy.
-            openCopies(node, WRITE_TIMEOUT).writeCopy(copy, period.multipliedBy(2));
+            verifiedCopiesByNodeId.put(
+                node.id(), openCopies(node, WRITE_TIMEOUT).writeCopy(copy, period.multipliedBy(2)));
             return true;
           } catch (IOException e) {
             LOG.debug("Cannot back up the {}: {}", type.name(), e.getMessage());

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * Keeps a {@link DocumentBackup} current. The gateway that makes a change backs it up before it
  * answers. Every gateway also checks the copies after a change of the document or the membership
  * and periodically, which completes an interrupted backup. In between it lists them, so that an
- * emptied node gets its copy within seconds.
+ * emptied or outdated node gets its copy within seconds.
  */
 public final class DocumentBackupUpdater<T> implements AutoCloseable {
   /** Every bundle starts with this version, so it needs no backup. */
@@ -112,7 +112,8 @@ public final class DocumentBackupUpdater<T> implements AutoCloseable {
   }
 
   private boolean isCopyMissing() {
-    return document.getVersion() != INITIAL_VERSION && backup.hasEmptyNode(membership.get());
+    return document.getVersion() != INITIAL_VERSION
+        && !backup.listNodesWithoutCopy(membership.get()).isEmpty();
   }
 
   private long writeValue(T value) {

@@ -16,10 +16,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ final class DocumentCopies<T> {
 
   /** The content of one extent. {@code timeMillis} is the start of the period of its write. */
   record Copy<T>(long timeMillis, T value) {}
+
+  /** An extent that holds an authentic copy of {@code version} or a later one. */
+  record VerifiedCopy(Label extent, long version) {}
 
   private final DocumentType<T> type;
 
@@ -67,11 +72,20 @@ final class DocumentCopies<T> {
     return readCopies(listExtents()).values().stream().map(Copy::value).toList();
   }
 
+  /** Reads the extents of {@code listing}; returns empty if none holds an authentic copy. */
+  Optional<VerifiedCopy> findNewestCopy(List<ExtentSummary> listing) throws IOException {
+    return readCopies(listing).entrySet().stream()
+        .map(entry -> new VerifiedCopy(entry.getKey(), type.getVersion(entry.getValue().value())))
+        .max(Comparator.comparingLong(VerifiedCopy::version));
+  }
+
   /**
    * Stores {@code expected} durably, unless the node has that version or a newer one with a time
    * that differs by less than {@code maxAge}. Then deletes the copies that are no longer needed.
+   *
+   * @return the copy that was stored or kept
    */
-  void writeCopy(Copy<T> expected, Duration maxAge) throws IOException {
+  VerifiedCopy writeCopy(Copy<T> expected, Duration maxAge) throws IOException {
     List<ExtentSummary> listing = listExtents();
     Map<Label, Copy<T>> copies = readCopies(listing);
     long version = type.getVersion(expected.value());
@@ -80,14 +94,21 @@ final class DocumentCopies<T> {
             type.getVersion(copy.value()) >= version
                 && Math.abs(copy.timeMillis() - expected.timeMillis()) < maxAge.toMillis();
     var garbage = new HashSet<Label>();
-    if (copies.values().stream().noneMatch(isAdequate)) {
+    Label keptExtent =
+        copies.entrySet().stream()
+            .filter(entry -> isAdequate.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .findAny()
+            .orElse(null);
+    if (keptExtent == null) {
       Sealed sealed = cipher.sealDocument(encodeCopy(expected), blockBytes);
       putBlocks(sealed);
+      keptExtent = Label.fromBytes(sealed.name());
       // Deletes unreadable extents only after it has written a copy. At other times, such an extent
       // may be one that another gateway is still writing.
       listing.forEach(summary -> garbage.add(summary.extent()));
       garbage.removeAll(copies.keySet());
-      garbage.remove(Label.fromBytes(sealed.name()));
+      garbage.remove(keptExtent);
     }
     copies.forEach(
         (extent, copy) -> {
@@ -98,6 +119,7 @@ final class DocumentCopies<T> {
     if (!garbage.isEmpty()) {
       sendRequest(new Request.Delete(List.copyOf(garbage)), Response.Done.class);
     }
+    return new VerifiedCopy(keptExtent, version);
   }
 
   private Map<Label, Copy<T>> readCopies(List<ExtentSummary> listing) throws IOException {

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /** Asks the storage nodes for their copies of the documents, for the cluster's report. */
 public final class DocumentCopyCheck {
-  /** Returns the names of the nodes that answer now, and lack their copy of some document. */
+  /** Returns the names of the nodes that answer now, and lack a current copy of some document. */
   public static final PeerMethod<Boolean, String[]> LIST_NODES_WITHOUT_COPY =
       new PeerMethod<>("documents.nodes-without-copy", Boolean.class, String[].class);
 
@@ -33,7 +33,7 @@ public final class DocumentCopyCheck {
             .map(
                 entry ->
                     CompletableFuture.supplyAsync(
-                        () -> entry.getValue().listEmptyNodes(membership),
+                        () -> entry.getValue().listNodesWithoutCopy(membership),
                         Thread::startVirtualThread))
             .toList();
     return listings.stream()

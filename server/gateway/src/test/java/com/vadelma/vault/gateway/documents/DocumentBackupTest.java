@@ -145,6 +145,55 @@ class DocumentBackupTest {
     assertThat(backup.readAcknowledgedValue(INITIAL, MEMBERSHIP, true)).isEqualTo(INITIAL);
   }
 
+  @Test
+  void nodeThatMissedAChangeLacksItsCopyUntilAnyGatewayWritesIt() throws IOException {
+    backup.writeValue(createCredentials(2, 1), MEMBERSHIP, 0);
+    responseEditor =
+        (node, response) -> node.provider() == 0 ? new Response.Unreachable("stopped") : response;
+    Credentials newest = createCredentials(3, 1);
+    backup.writeValue(newest, MEMBERSHIP, 0);
+    assertThat(backup.listNodesWithoutCopy(MEMBERSHIP)).isEmpty();
+
+    responseEditor = (_, response) -> response;
+    assertThat(backup.listNodesWithoutCopy(MEMBERSHIP)).containsExactly("n0");
+
+    writeCopyToFirstNode(newest);
+    assertThat(backup.listNodesWithoutCopy(MEMBERSHIP)).isEmpty();
+    assertCheckOnlyListsExtents();
+  }
+
+  @Test
+  void nodeThatRolledBackLacksItsCopy() throws IOException {
+    backup.writeValue(createCredentials(3, 1), MEMBERSHIP, 0);
+    assertCheckOnlyListsExtents();
+
+    var extents = openFirstNode().listExtents().stream().map(Response.ExtentSummary::extent);
+    sendRequest(MEMBERSHIP.nodes().getFirst(), new Request.Delete(extents.toList()), 0, _ -> {});
+    writeCopyToFirstNode(createCredentials(2, 1));
+
+    assertThat(backup.listNodesWithoutCopy(MEMBERSHIP)).containsExactly("n0");
+  }
+
+  private void assertCheckOnlyListsExtents() {
+    requests.clear();
+    assertThat(backup.listNodesWithoutCopy(MEMBERSHIP)).isEmpty();
+    assertThat(requests).hasSize(4).allMatch(Request.ListExtents.class::isInstance);
+  }
+
+  private void writeCopyToFirstNode(Credentials value) throws IOException {
+    openFirstNode().writeCopy(new DocumentCopies.Copy<>(0, value), Duration.ofSeconds(1));
+  }
+
+  private DocumentCopies<Credentials> openFirstNode() {
+    return new DocumentCopies<>(
+        DocumentType.CREDENTIALS,
+        MEMBERSHIP.nodes().getFirst(),
+        keyring,
+        512,
+        this::sendRequest,
+        Duration.ofSeconds(1));
+  }
+
   private static Response forgeShares(Response response) {
     return response instanceof Response.Shares(var state, var shares)
         ? new Response.Shares(state, shares.stream().map(share -> new byte[share.length]).toList())
