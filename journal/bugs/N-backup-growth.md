@@ -19,9 +19,11 @@ Only a complete full backup made any of them garbage.
 - Once a full backup has failed and the log is durable up to the leader's start, all pads but its current ones are deleted.
 - A leader deletes its segments that have no durable batch.
 
+Open: the log that each new leader adds has no bound over many changes of leader. Stopping it at once would refuse writes after a takeover even when the provider has recovered.
+
 ## Test
 
-`BackupGrowthTest`.
+`BackupGrowthTest`. `changesOfLeaderAddNoLogBeyondTheLimit` is an expected failure.
 
 ## Cost
 

@@ -18,7 +18,7 @@ When a leader's puts fail at a provider, its `WriteProber` sends write probes th
 
 ## Test
 
-`FaultyLeaderTest`, `HealthMonitorTest`, `ProviderMonitorTest`.
+`FaultyLeaderTest`, `HealthMonitorTest`, `ProviderMonitorTest`. Its `writeProberDetectsAPathThatCarriesALogBatchButNoFlush` is an expected failure.
 
 ## Cost
 

@@ -10,6 +10,7 @@ import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -137,12 +138,24 @@ class ProviderMonitorTest implements Scheduler {
 
   @Test
   void writeProberDetectsAPathThatCarriesOnlyOneShare() {
+    assertPathIsUnwritable(1);
+  }
+
+  /** A log batch has up to 64 shares, and a flush up to 256. */
+  @Test
+  @ExpectedFailure(issue = "N-leader-behind-mtu-black-hole", message = "puts of up to 64 shares")
+  void writeProberDetectsAPathThatCarriesALogBatchButNoFlush() {
+    assertPathIsUnwritable(64);
+  }
+
+  private void assertPathIsUnwritable(int maxShareCount) {
     monitor.close();
     var prober =
         new WriteProber(
             this,
             (node, request, timeoutNanos, callback) -> {
-              isSilent = _ -> request instanceof Request.Put put && put.labels().size() > 1;
+              isSilent =
+                  _ -> request instanceof Request.Put put && put.labels().size() > maxShareCount;
               answerProbe(node, request, timeoutNanos, callback);
             },
             () -> membership,
@@ -152,7 +165,9 @@ class ProviderMonitorTest implements Scheduler {
 
     runTicks(10);
 
-    assertThat(prober.getAccess()).isEqualTo(new WriteAccess(Set.of(2), Set.of()));
+    assertThat(prober.getAccess())
+        .as("access with puts of up to %d shares", maxShareCount)
+        .isEqualTo(new WriteAccess(Set.of(2), Set.of()));
   }
 
   @Test

@@ -16,6 +16,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.ShardStatus.ExtentRange;
 import com.vadelma.vault.shard.records.PoolCopy;
 import com.vadelma.vault.shard.records.PoolRefill;
 import com.vadelma.vault.shard.records.PoolReplicator;
@@ -185,6 +186,10 @@ final class FailoverFixture {
 
   int getWindowPages() {
     return replica.getDirectory().getPages().getRecentlyRetiredCount();
+  }
+
+  ExtentRange getExtentRange() {
+    return ExtentRange.of(replica.getDirectory().getPages());
   }
 
   long getLogSlots() {

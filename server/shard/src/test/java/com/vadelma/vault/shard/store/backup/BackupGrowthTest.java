@@ -11,6 +11,7 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Provider 1 keeps failing one kind of backup extent, which the other providers store. */
 class BackupGrowthTest {
@@ -54,6 +56,67 @@ class BackupGrowthTest {
     assertThat(getLeaderStatus().writeFaults().backupBlocked()).isFalse();
   }
 
+  @Test
+  @ExpectedFailure(issue = "N-backup-growth", message = "log pages after further changes of leader")
+  void changesOfLeaderAddNoLogBeyondTheLimit() throws Exception {
+    blockBackup();
+    int pageCount = countPages(Kind.SEGMENT);
+
+    for (int count = 0; count < 3; count++) {
+      shard.startReplica(shard.replica.captureCheckpoint());
+      fetchFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(countPages(Kind.SEGMENT))
+        .as("log pages after further changes of leader")
+        .isLessThanOrEqualTo(pageCount);
+  }
+
+  /** {@code erased_before} needs every node to list no backup up to a sampled position. */
+  @Test
+  void blockedBackupThatHasADeletedTagIsListedAtOrBeforeTheReportedPosition() {
+    failExtents(Kind.FULL_BACKUP);
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+    long sampledPosition = getLeaderStatus().backupPosition();
+
+    blockBackup();
+
+    assertThat(getLeaderStatus().backupPosition()).isGreaterThanOrEqualTo(sampledPosition);
+    for (var node : shard.members) {
+      assertThat(shard.listBackups(node).keySet())
+          .anyMatch(name -> name.isFullBackup() && name.position() <= sampledPosition);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockedBackupKeepsItsKeyGeneration(boolean isRotatedFirst) throws Exception {
+    if (!isRotatedFirst) {
+      blockBackup();
+    }
+    shard.keyring = shard.keyring.addGeneration(shard.random);
+    blockBackup();
+    fetchFor(Duration.ofSeconds(30));
+    assertThat(getStatus().oldestKeyGeneration()).isOne();
+
+    shard.startReplica(shard.replica.captureCheckpoint());
+    blockBackup();
+    assertThat(getStatus().oldestKeyGeneration()).as("generation at the next leader").isOne();
+
+    assertShardRecovers();
+    fetchFor(Duration.ofSeconds(30));
+    assertThat(getStatus().oldestKeyGeneration()).as("generation after a full backup").isEqualTo(2);
+  }
+
+  private void blockBackup() {
+    failExtents(Kind.FULL_BACKUP);
+    int seconds = 0;
+    do {
+      assertThat(seconds++).as("seconds until the backup is blocked").isLessThan(600);
+      fetchFor(Duration.ofSeconds(1));
+    } while (!getLeaderStatus().writeFaults().backupBlocked());
+  }
+
   private void assertOnlyWritesAreReportedAsRefused() {
     var outcome = new CompletableFuture<Outcome>();
     shard.replica.submit(
@@ -66,9 +129,13 @@ class BackupGrowthTest {
   }
 
   private ShardStatus.LeaderStatus getLeaderStatus() {
+    return getStatus().leader();
+  }
+
+  private ShardStatus getStatus() {
     var status = shard.replica.getStatus();
     shard.runFor(Duration.ofMillis(1));
-    return status.join().leader();
+    return status.join();
   }
 
   @ParameterizedTest
