@@ -8,6 +8,10 @@ excuses only the wrong case.
 | Read-once (fb7b30f2, 0e44de19) | Confirmed | A share whose nodes are unreachable fails without a get, so its retry is a first read. That retry adds no allowed get at any node. |
 | `LOG_IS_BOUNDED`, lost flush (6022d9c8) | Confirmed | No leader can know of a lost put before its timeout. Only the pages retired meanwhile are excused, and the whole bound holds 3 s later. |
 | `LOG_IS_BOUNDED`, refill (54e59d85) | Product fixed, check narrowed | It hid that [the log grew during a refill](bugs/A16-unbounded-disk-use.md). Only earlier leaders' extents are excused, whose release would show the refill's dead pages. |
+| `LOG_IS_BOUNDED`, shrunk window | Replaced | In seed 68, a fault had lengthened the window, which the check excuses. It ran in the 50 ms between the window's end and the release of its extents. In that case alone, it now runs 150 ms later. |
+| `ShufflePoolTest` | Replaced | Two tests assumed independent delays of simultaneous entries. They now span several draws, with the same limits. |
+| `VaultClientTest`, unanswered probe | Confirmed | It failed once in CI with a reset, and in none of 300 repetitions. A reset ends a connection too; an unread session ticket is its likely cause. |
+| `RoundChecks`, documents | **Slightly weaker** | An almost idle shard passes as a document, whose equal puts from several gateways are excused. |
 | Pad checker (c2cd4cf7) | Confirmed | A piece counts only if a scan found it on that disk before the bits flipped, as an acknowledged piece always did. Mutation 27 fails 1 of 20 seeds. |
 | `WorkMeter` (96a6fccb) | Restored | `EARLY_OPERATION` is the old measurement with the old limits, and passes. It would fail with `vadelma.workRecords` at 10 million, where [the two shards are in different phases](bounded-work-check.md#the-cause). |
 | `ClusterGrowthTest` (9bccc550) | Confirmed | Only a node's repeated put of a document's label is dropped. It concerns no record, and `DocumentCipherTest` shows that the bytes are equal. |

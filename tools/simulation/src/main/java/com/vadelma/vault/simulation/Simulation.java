@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.directory.Extent;
@@ -38,6 +39,9 @@ final class Simulation {
 
   /** The time in which a request that a fault has lost times out, and its page is flushed. */
   private static final long READ_RETRY_NANOS = SECONDS.toNanos(3);
+
+  /** A leader's tick of 50 ms, and the commit of its releases. */
+  private static final long RELEASE_NANOS = MILLISECONDS.toNanos(150);
 
   /** The pages that may be retired while the window's oldest entry waits for a flush to commit. */
   private static final int WINDOW_SLACK_PAGES = 512;
@@ -312,6 +316,7 @@ final class Simulation {
     Invariant.SPACE_IS_BOUNDED.check(
         pageCount <= computeMaxStoredPages(),
         () -> pageCount + " stored pages for " + estimateLivePages() + " live pages");
+    waitForReleaseOfShrunkWindow();
     long checkNanos = cluster.events.getNowNanos();
     if (checkNanos < readRetryEndNanos && countExcessLogPages() > 0) {
       // Only a get or a flush that a fault has lost may keep the log long, and only until its
@@ -328,6 +333,17 @@ final class Simulation {
       waitForDeferredReleases();
     }
     Invariant.LOG_IS_BOUNDED.check(countExcessLogPages() <= 0, this::describeLog);
+  }
+
+  /** The extents of a window that a fault had lengthened outlast it by one tick and one commit. */
+  private void waitForReleaseOfShrunkWindow() {
+    long nowNanos = cluster.events.getNowNanos();
+    if (nowNanos < readRetryEndNanos
+        && countExcessLogPages() > 0
+        && countWindowPages() <= computeMaxWindowPages()
+        && cluster.traffic.findMaxWindowPages(nowNanos - RELEASE_NANOS) > computeMaxWindowPages()) {
+      cluster.events.runFor(RELEASE_NANOS);
+    }
   }
 
   /**

@@ -61,6 +61,7 @@ final class TrafficChecker {
 
   private final List<LostPut> lostFlushPuts = new ArrayList<>();
   private final NavigableMap<Long, Integer> retiredPageCountsByNanos = new TreeMap<>();
+  private final NavigableMap<Long, Integer> windowPagesByNanos = new TreeMap<>();
 
   private record LostPut(long epoch, Label firstLabel, long sentNanos, long timeoutNanos) {}
 
@@ -176,6 +177,13 @@ final class TrafficChecker {
 
   void onPagesRetired(int pageCount) {
     retiredPageCountsByNanos.merge(events.getNowNanos(), pageCount, Integer::sum);
+    windowPagesByNanos.put(
+        events.getNowNanos(), committed.get().getPages().getRecentlyRetiredCount());
+  }
+
+  /** Returns the longest window of any retirement from {@code startNanos} on. */
+  int findMaxWindowPages(long startNanos) {
+    return windowPagesByNanos.tailMap(startNanos).values().stream().reduce(0, Math::max);
   }
 
   /**
