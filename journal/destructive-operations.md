@@ -75,7 +75,7 @@ Models compiled these tables by reading the code while they fixed those bugs.
 | DocumentReplica.commitValue | previous document | higher committed version from a checksummed file or a sealed provider copy (MembershipLoader); a keyring must descend from the local one |
 | DocumentReplica.saveState | an accepted value | older than, or in conflict with, the committed one |
 | DocumentFile.restoreIfLost | a document's file | missing, empty, or readable and older than memory |
-| PassphraseChange | passphrase file | the old one is durably in .previous, then archived; only the operator deletes it |
+| PassphraseChange | passphrase file | under a lock, the old one is durably in .previous, then archived; only the operator deletes it |
 | BundleFiles.deleteTemporaryFiles, DurableFiles.writeExclusively | temporary files | never renamed, so never acknowledged; at start, or under the file's lock |
 | DocumentCopies.writeCopy | provider copies | that node holds an authentic copy of at least that version |
 | StagingDirectory | an unfinished recovery copy | it has the staging name, and no process holds its lock |

@@ -54,14 +54,17 @@ public final class PassphraseChange {
     for (var entry : filesByPassphrase.entrySet()) {
       Path passphraseFile = entry.getKey();
       Path previousFile = KeyWrapping.getPreviousFile(passphraseFile);
-      if (Files.exists(previousFile)) {
+      // A simultaneous run could overwrite previousFile while a keyring still needs it.
+      try (var _ = KeyWrapping.lockFile(passphraseFile)) {
+        if (Files.exists(previousFile)) {
+          finishChange(passphraseFile, entry.getValue());
+        }
+        if (!Arrays.equals(KeyWrapping.readPassphrase(passphraseFile), newPassphrase)) {
+          DurableFiles.writeAtomically(previousFile, Files.readAllBytes(passphraseFile));
+          DurableFiles.writeAtomically(passphraseFile, new String(newPassphrase) + "\n");
+        }
         finishChange(passphraseFile, entry.getValue());
       }
-      if (!Arrays.equals(KeyWrapping.readPassphrase(passphraseFile), newPassphrase)) {
-        DurableFiles.writeAtomically(previousFile, Files.readAllBytes(passphraseFile));
-        DurableFiles.writeAtomically(passphraseFile, new String(newPassphrase) + "\n");
-      }
-      finishChange(passphraseFile, entry.getValue());
     }
     return filesByPassphrase.values().stream().flatMap(List::stream).toList();
   }

@@ -22,8 +22,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -196,6 +199,52 @@ class DeploymentTest {
 
     PassphraseChange.changePassphrase(installed, newFile);
     assertThat(KeyWrapping.withPassphraseFile(newFile).readSecret(keyring)).isEqualTo(expected);
+  }
+
+  /**
+   * The test plays a run that has replaced the passphrase, and has yet to wrap the keyrings under
+   * it. A run that went on beside it could overwrite the only copy of either passphrase.
+   */
+  @Test
+  void passphraseChangeWaitsForAnotherRun() throws Exception {
+    GatewayConfig config = GatewayConfig.load(deployment.getBundleDirectory("g0"));
+    byte[] expected = config.keyWrapping().readSecret(config.keyringFile());
+    Path passphraseFile = Objects.requireNonNull(config.keyWrapping().passphraseFile());
+    Path newFile = Files.writeString(directory.resolve("new"), "the third passphrase");
+    Process process;
+    try (var _ = KeyWrapping.lockFile(passphraseFile)) {
+      Files.copy(passphraseFile, KeyWrapping.getPreviousFile(passphraseFile));
+      Files.writeString(passphraseFile, "the second passphrase");
+      process =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  PassphraseChangeMain.class.getName(),
+                  deployment.getDirectory().toString(),
+                  newFile.toString())
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .redirectError(ProcessBuilder.Redirect.INHERIT)
+              .start();
+      // Linux lists a blocked request as "1: -> POSIX ADVISORY WRITE PID ...".
+      var waiter = Pattern.compile("-> POSIX +ADVISORY +WRITE +" + process.pid() + " ");
+      while (!process.waitFor(20, TimeUnit.MILLISECONDS)) {
+        if (waiter.matcher(Files.readString(Path.of("/proc/locks"))).find()) {
+          break;
+        }
+      }
+      assertThat(passphraseFile).hasContent("the second passphrase");
+    }
+    assertThat(process.waitFor()).isZero();
+    assertThat(KeyWrapping.withPassphraseFile(newFile).readSecret(config.keyringFile()))
+        .isEqualTo(expected);
+  }
+
+  /** File locks exclude only other processes. */
+  static final class PassphraseChangeMain {
+    public static void main(String[] arguments) throws IOException {
+      PassphraseChange.changePassphrase(Path.of(arguments[0]), Path.of(arguments[1]));
+    }
   }
 
   @Test
