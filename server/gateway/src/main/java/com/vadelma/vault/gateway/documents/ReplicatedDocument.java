@@ -145,7 +145,12 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       List<Vote> votes = collectVotes(quorum, promiseMethod, ballot);
       List<Vote> promises = selectAgreeing(votes, ballot);
       if (quorum.isMajority(promises.size())) {
-        return proposeChange(quorum, ballot, promises, change);
+        T current = selectNewestValue(promises);
+        if (!isUncommittedMembership(quorum, promises, current)) {
+          return proposeChange(quorum, ballot, promises, current, change);
+        }
+        // The next attempt uses the voters of current.
+        replicateValue(quorum, ballot, current);
       }
       if (!quorum.isMajority(votes.size()) && quorum.equals(quorumSource.get())) {
         break;
@@ -218,9 +223,21 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
         && votes.stream().anyMatch(Vote::mayLackChanges);
   }
 
+  /**
+   * Returns whether {@code value} is a membership that {@code promises} do not show as committed on
+   * a majority. A change on top of it could leave two sets of voters with disjoint majorities.
+   */
+  private boolean isUncommittedMembership(GatewayQuorum quorum, List<Vote> promises, T value) {
+    return value instanceof Membership membership
+        && !quorum.isMajority(
+            promises.stream()
+                .map(vote -> format.decode(vote.committed()))
+                .filter(committed -> format.getVersion(committed) == membership.version())
+                .count());
+  }
+
   private T proposeChange(
-      GatewayQuorum quorum, long ballot, List<Vote> promises, UnaryOperator<T> change) {
-    T current = selectNewestValue(promises);
+      GatewayQuorum quorum, long ballot, List<Vote> promises, T current, UnaryOperator<T> change) {
     T next;
     try {
       next = change.apply(current);

@@ -9,15 +9,22 @@ import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.InMemoryPeers;
+import com.vadelma.vault.gateway.routing.PeerMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One document on six gateways that do not pull from each other. */
 class ReplicatedDocumentTest {
@@ -71,27 +78,96 @@ class ReplicatedDocumentTest {
     assertThat(documents.get("g1").get().content()).isEqualTo("revoked");
   }
 
+  /**
+   * g4 drains g0 and then g1, and its commits reach no majority. Of five voters, g0 to g2 are a
+   * majority. Of the last three, g3 and g4 are one.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void drainsWithUnknownOutcomesLeaveNoDisjointMajorities(boolean isFirstDrainCommitted)
+      throws Exception {
+    var first = new Membership(1, GATEWAYS.subList(0, 5), List.of());
+    var memberships = new HashMap<String, ReplicatedDocument<Membership>>();
+    var uncommittingGateways = new HashSet<>(first.listGatewayNames());
+    for (String name : first.listGatewayNames()) {
+      var handlers = new CallHandlers();
+      Supplier<Membership> membership = () -> memberships.get(name).get();
+      memberships.put(
+          name,
+          startDocument(name, handlers, membership, Membership.class, first, Membership::version));
+      documents.put(
+          name,
+          startDocument(name, handlers, membership, Text.class, new Text(1, ""), Text::version));
+      handlers.addHandler(
+          new PeerMethod<>("Membership.commit", byte[].class, Boolean.class),
+          encoded -> {
+            if (uncommittingGateways.contains(name)) {
+              throw new IOException("the commit is lost");
+            }
+            memberships.get(name).commitValue(encoded);
+            return true;
+          });
+    }
+    for (List<String> drained : List.of(List.of("g0"), List.of("g0", "g1"))) {
+      if (isFirstDrainCommitted || drained.size() == 2) {
+        uncommittingGateways.removeAll(List.of("g3", "g4"));
+      }
+      UnaryOperator<Membership> drain =
+          current -> new Membership(current.version() + 1, current.gateways(), List.of(), drained);
+      assertThatThrownBy(() -> memberships.get("g4").updateValue(drain))
+          .isInstanceOf(ProblemException.class);
+    }
+    var newSide =
+        Map.of("g3", reachableGateways.remove("g3"), "g4", reachableGateways.remove("g4"));
+    changeContent("g2", "acknowledged");
+    reachableGateways.clear();
+    reachableGateways.putAll(newSide);
+
+    assertThatThrownBy(() -> changeContent("g4", "conflicting"), "a change in the other partition")
+        .isInstanceOf(ProblemException.class);
+  }
+
   private void changeContent(String gateway, String content) throws InterruptedException {
     documents.get(gateway).updateValue(current -> new Text(current.version() + 1, content));
   }
 
   private void startGateways(Membership membership, String... names) throws IOException {
     for (String name : names) {
-      var format =
-          new JsonFormat<>(
-              "text",
+      documents.put(
+          name,
+          startDocument(
+              name,
+              new CallHandlers(),
+              () -> membership,
               Text.class,
-              Text::version,
-              root.resolve(name),
-              "cluster",
-              file -> Files.exists(file) ? Json.readFile(file, Text.class) : new Text(1, ""),
-              (value, file) -> Files.write(file, Json.toBytes(value)));
-      var handlers = new CallHandlers();
-      var quorum = new GatewayQuorum(new InMemoryPeers(reachableGateways), membership);
-      var document = new ReplicatedDocument<>(format, handlers, () -> membership, () -> quorum);
-      document.startVoting();
-      documents.put(name, document);
-      reachableGateways.put(name, handlers);
+              new Text(1, ""),
+              Text::version));
     }
+  }
+
+  private <T> ReplicatedDocument<T> startDocument(
+      String gateway,
+      CallHandlers handlers,
+      Supplier<Membership> membership,
+      Class<T> type,
+      T initialValue,
+      ToLongFunction<T> versionGetter)
+      throws IOException {
+    var format =
+        new JsonFormat<>(
+            type.getSimpleName(),
+            type,
+            versionGetter,
+            root.resolve(gateway + type.getSimpleName()),
+            "cluster",
+            file -> Files.exists(file) ? Json.readFile(file, type) : initialValue,
+            (value, file) -> Files.write(file, Json.toBytes(value)));
+    var peers = new InMemoryPeers(reachableGateways);
+    var document =
+        new ReplicatedDocument<>(
+            format, handlers, membership, () -> new GatewayQuorum(peers, membership.get()));
+    document.startVoting();
+    reachableGateways.put(gateway, handlers);
+    return document;
   }
 }
