@@ -106,6 +106,28 @@ class RequestIdentityTest extends FakeClusterTestBase {
     assertThat(cluster.store.countWrites()).isEqualTo(writeCount);
   }
 
+  /** The proxy's second copy may have got 412, and its key may be forgotten by now. */
+  @Test
+  void delayedUploadOfAProxiedConditionalWriteHasNoEffect() throws IOException {
+    waitUntilUntimedWritesAreAdmitted();
+    String head =
+        "PUT /v1/records/proxied HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nVia: 1.1 proxy\r\nIf-None-Match: *\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: 4\r\n\r\n"
+            .formatted(cluster.clientConfig.getToken());
+    try (Socket socket = cluster.openSocket(1)) {
+      socket.getOutputStream().write(head.getBytes(ISO_8859_1));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+      skipTime(0);
+      waitUntilTime(1, skipTime(0));
+      socket.getOutputStream().write(BODY);
+
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString()
+          .contains("HTTP/1.1 504", "write_expired");
+    }
+    assertThat(cluster.send(cluster.createRequest(1, "/v1/records/proxied")).statusCode())
+        .isEqualTo(404);
+  }
+
   @Test
   void startTimeOutlivesARestartOfEachGatewayInTurn() throws IOException {
     HttpRequest.Builder request = createKeyedPut(1, "restarted");
@@ -197,6 +219,7 @@ class RequestIdentityTest extends FakeClusterTestBase {
     var response =
         cluster.send(cluster.createPut(1, "other-record", BODY).header("Idempotency-Key", "k"));
 
+    assertThat(response.statusCode()).as("a new write or a conflict").isIn(201, 422);
     assertThat(response.statusCode()).as("the status of a key's reuse").isEqualTo(422);
   }
 

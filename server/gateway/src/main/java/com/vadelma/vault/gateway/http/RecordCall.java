@@ -115,6 +115,11 @@ class RecordCall extends ApiCall {
       deadline = new ClusterDeadline(context.getRouter().getClock(), getStartTime());
     }
     precondition = EntityTags.parsePrecondition(head.ifMatch, head.ifNoneMatch);
+    if (needsProxyKey()) {
+      // Starts before the upload, during which the proxy may already send its next copy.
+      Router router = context.getRouter();
+      deadline = new ClusterDeadline(router.getClock(), router.getEarliestArrival());
+    }
     if (action == Action.STORE) {
       mediaType = ContentTypes.parseHeader(head.contentType);
     }
@@ -122,6 +127,10 @@ class RecordCall extends ApiCall {
     if (!context.getOverloadControl().admitsBody(shard, head.contentLength)) {
       throw new ProblemException(Problem.OVERLOADED);
     }
+  }
+
+  private boolean needsProxyKey() {
+    return head.mayBeProxyRetry() && head.idempotencyKey == null && !precondition.isUnconditional();
   }
 
   private boolean watchesAbsence() {
@@ -175,7 +184,7 @@ class RecordCall extends ApiCall {
     if (action == Action.DELETE) {
       deleteEvent = context.getEnvironment().auditLog().announceEvent();
     }
-    if (head.mayBeProxyRetry() && head.idempotencyKey == null && !precondition.isUnconditional()) {
+    if (needsProxyKey()) {
       routeProxiedWrite(body, callback);
       return;
     }
@@ -206,14 +215,13 @@ class RecordCall extends ApiCall {
             context
                 .getIdempotencyHash()
                 .computeHash(encodeText(callerName), id, NO_ID, fingerprint));
-    Router router = context.getRouter();
-    // Starts after the upload, which may take any time without an Idempotency-Key.
-    var keyDeadline = new ClusterDeadline(router.getClock(), router.getClock().getTime());
-    router.routeOperation(
-        action == Action.STORE
-            ? new Operation.Store(recordTag, precondition, key, id, body, mediaType, keyDeadline)
-            : new Operation.Delete(recordTag, precondition, key, keyDeadline),
-        callback);
+    context
+        .getRouter()
+        .routeOperation(
+            action == Action.STORE
+                ? new Operation.Store(recordTag, precondition, key, id, body, mediaType, deadline)
+                : new Operation.Delete(recordTag, precondition, key, deadline),
+            callback);
   }
 
   /**
