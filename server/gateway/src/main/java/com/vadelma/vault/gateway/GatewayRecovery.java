@@ -102,7 +102,8 @@ public final class GatewayRecovery {
             seed.members(),
             restored == null
                 ? null
-                : new GroupSeeder.Seed(restored.checkpoint(), restored.lastTerm()),
+                : new GroupSeeder.Seed(
+                    restored.checkpoint(), restored.lastTerm(), restored.recoveryCount()),
             Instant.now());
       }
     }

@@ -17,8 +17,9 @@ class GatewayRecoveryTest {
   /** Returns the damage that remains for shard 1, which has no backup. */
   private static List<String> restoreChild(
       ShardMap map, List<String> parentDamage, List<Integer> frozenChildren) throws IOException {
-    var parent = new RestoredShard(_ -> {}, 0, 5, Instant.EPOCH, 1, parentDamage, frozenChildren);
-    var child = new RestoredShard(_ -> {}, 0, 0, null, 0, NO_BACKUP, List.of());
+    var parent =
+        new RestoredShard(_ -> {}, 0, 0, 5, Instant.EPOCH, 1, parentDamage, frozenChildren);
+    var child = new RestoredShard(_ -> {}, 0, 0, 0, null, 0, NO_BACKUP, List.of());
     return GatewayRecovery.restoreShard(1, map, shard -> shard == 0 ? parent : child).damage();
   }
 
@@ -30,7 +31,7 @@ class GatewayRecoveryTest {
 
   @Test
   void mapThatLacksAChildIsRefused() {
-    var parent = new RestoredShard(_ -> {}, 0, 5, Instant.EPOCH, 1, List.of(), List.of(1));
+    var parent = new RestoredShard(_ -> {}, 0, 0, 5, Instant.EPOCH, 1, List.of(), List.of(1));
 
     assertThatThrownBy(
             () -> GatewayRecovery.restoreShard(0, ShardMap.createInitial(1), _ -> parent))

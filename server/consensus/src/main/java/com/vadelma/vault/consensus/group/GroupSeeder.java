@@ -39,8 +39,10 @@ public final class GroupSeeder {
    * A restored state.
    *
    * @param lastTerm the highest term of its log entries, or 0
+   * @param recoveryCount no less than the number of earlier recoveries, which a backup without log
+   *     entries shows too
    */
-  public record Seed(Checkpoint checkpoint, long lastTerm) {}
+  public record Seed(Checkpoint checkpoint, long lastTerm, long recoveryCount) {}
 
   private GroupSeeder() {}
 
@@ -76,7 +78,8 @@ public final class GroupSeeder {
     }
     // The term and the index must exceed those of any old disk that comes back later. So they are
     // in the range after that of the backup, where the clock orders repeated recoveries.
-    Instant time = now.plusSeconds((seed.lastTerm() / TERMS_PER_RECOVERY + 1) * TERMS_PER_RECOVERY);
+    long lastRange = Math.max(seed.lastTerm() / TERMS_PER_RECOVERY, seed.recoveryCount());
+    Instant time = now.plusSeconds((lastRange + 1) * TERMS_PER_RECOVERY);
     TermIndex lastEntry = TermIndex.valueOf(time.getEpochSecond(), time.toEpochMilli() * 100);
     LogEntryProto configuration =
         LogEntryProto.newBuilder()

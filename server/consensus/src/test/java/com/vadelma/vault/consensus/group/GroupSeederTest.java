@@ -72,7 +72,23 @@ class GroupSeederTest {
       long raisedTerm = commitAndStop(cluster).lastTerm();
       cluster.nodes.getLast().saveDisk();
       Checkpoint checkpoint = commitAndStop(cluster).checkpoint();
-      seedMembers(cluster, new Seed(checkpoint, raisedTerm - 1_000_100), 2);
+      seedMembers(cluster, new Seed(checkpoint, raisedTerm - 1_000_100, 0), 2);
+      cluster.nodes.getLast().rollBackDisk();
+
+      cluster.startAll();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void thirdSeedFromABackupWithoutLogEntriesReplacesAnOldDisk() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      seedMembers(cluster, commitAndStop(cluster), 3);
+      seedMembers(cluster, commitAndStop(cluster), 3);
+      commitAndStop(cluster);
+      cluster.nodes.getLast().saveDisk();
+      seedMembers(cluster, new Seed(commitAndStop(cluster).checkpoint(), 0, 2), 2);
       cluster.nodes.getLast().rollBackDisk();
 
       cluster.startAll();
@@ -106,7 +122,7 @@ class GroupSeederTest {
     Checkpoint checkpoint = cluster.nodes.getFirst().replicas.get(0).captureCheckpoint();
     long term = cluster.nodes.getFirst().getStatus().term();
     cluster.nodes.forEach(Node::stop);
-    return new Seed(checkpoint, term);
+    return new Seed(checkpoint, term, 0);
   }
 
   private static void seedMembers(TestCluster cluster, Seed seed, int count) throws IOException {

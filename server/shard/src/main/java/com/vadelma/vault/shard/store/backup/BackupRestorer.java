@@ -52,6 +52,8 @@ public final class BackupRestorer {
    *
    * @param checkpoint the state to start the shard's group from
    * @param lastTerm the highest Raft term of the restored log entries, or 0
+   * @param recoveryCount no less than the number of earlier recoveries after which the shard wrote
+   *     a backup
    * @param backupTime no store acknowledged before it is missing; null if no batch was restored
    * @param keyGeneration the newest generation that the restored state uses, or 0
    * @param damage why acknowledged deletes or older stores may be missing; empty if none are
@@ -60,6 +62,7 @@ public final class BackupRestorer {
   public record RestoredShard(
       Checkpoint checkpoint,
       long lastTerm,
+      long recoveryCount,
       long recordCount,
       @Nullable Instant backupTime,
       int keyGeneration,
@@ -68,7 +71,14 @@ public final class BackupRestorer {
     /** Returns a copy without damage, for a shard that has acknowledged nothing. */
     public RestoredShard dismissDamage() {
       return new RestoredShard(
-          checkpoint, lastTerm, recordCount, backupTime, keyGeneration, List.of(), children);
+          checkpoint,
+          lastTerm,
+          recoveryCount,
+          recordCount,
+          backupTime,
+          keyGeneration,
+          List.of(),
+          children);
     }
   }
 
@@ -443,6 +453,7 @@ public final class BackupRestorer {
     return new RestoredShard(
         tail.createCheckpoint(directory),
         lastTerm,
+        findLastNamedPosition() / POSITION_MARGIN,
         directory.getRecordCount(),
         backupTime,
         keyGeneration,
@@ -450,12 +461,16 @@ public final class BackupRestorer {
         directory.getOwnership().listChildren());
   }
 
+  private long findLastNamedPosition() {
+    return Math.max(position, extents.isEmpty() ? 0 : extents.getLast().position());
+  }
+
   /**
    * Returns the last position that was restored, or that a name or a segment's trailer shows. A
    * later one tells the restored directory that the old group has served since.
    */
   private long findLastListedPosition() throws IOException {
-    long lastPosition = Math.max(position, extents.isEmpty() ? 0 : extents.getLast().position());
+    long lastPosition = findLastNamedPosition();
     for (BackupName name : extents) {
       if (name.kind() != Kind.SEGMENT) {
         continue;

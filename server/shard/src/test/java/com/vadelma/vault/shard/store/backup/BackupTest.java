@@ -80,6 +80,16 @@ class BackupTest {
     }
   }
 
+  @Test
+  void backupShowsTheNumberOfEarlierRecoveries() throws Exception {
+    ShardFixture shard = createLoadedShard();
+    for (int recoveryCount = 0; recoveryCount < 3; recoveryCount++) {
+      assertThat(shard.restoreShard().recoveryCount()).isEqualTo(recoveryCount);
+      recoverShard(shard);
+      shard.runFor(Duration.ofSeconds(1));
+    }
+  }
+
   /** A recovery prefetches 33 batches of the largest size that it has seen. */
   @Test
   void segmentWithAFullBatchIsRecovered() throws Exception {
