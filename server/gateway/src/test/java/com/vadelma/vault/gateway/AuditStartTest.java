@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,7 @@ class AuditStartTest {
   @Test
   void gatewayServesOnlyOnceAnotherHasAnsweredItsStart() throws IOException {
     var release = new CompletableFuture<Void>();
+    var callCount = new AtomicInteger();
     for (int gateway : List.of(0, 1)) {
       cluster
           .getFrontEnd(gateway)
@@ -78,13 +80,18 @@ class AuditStartTest {
           .addHandler(
               RECORD_START,
               _ -> {
-                release.get();
-                throw new IOException("an older release fails the call");
+                callCount.incrementAndGet();
+                if (!release.isDone()) {
+                  throw new IOException("the call fails, as if a relay had lost its target");
+                }
+                return new AuditStartExchange.Response(List.of());
               });
     }
     cluster.stopGateway(2);
     cluster.startGateway(2);
     cluster.waitUntilVoting();
+    int earlierCallCount = callCount.get();
+    FakeCluster.waitUntil(() -> callCount.get() > earlierCallCount + 10);
 
     assertThat(fetchRecord(2)).as("the status before the start is known").isEqualTo(503);
 

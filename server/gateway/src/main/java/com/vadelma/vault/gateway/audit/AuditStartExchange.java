@@ -150,10 +150,11 @@ public final class AuditStartExchange implements AutoCloseable {
                 .whenComplete(
                     (_, failure) -> {
                       // Releases before 0.4.0 fail the call, and must not keep this one from
-                      // serving.
+                      // serving. Later ones fail it only if they could not relay or receive it.
                       if (!gateway.equals(start.gateway())
                           && (failure == null
-                              || failure.getCause() instanceof CallFailedException)) {
+                              || (failure.getCause() instanceof CallFailedException answer
+                                  && answer.isPeerOlder()))) {
                         hasPeerAnswered = true;
                       }
                     }));

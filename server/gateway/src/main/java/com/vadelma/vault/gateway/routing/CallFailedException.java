@@ -6,7 +6,15 @@ import java.io.IOException;
 public final class CallFailedException extends IOException {
   private static final long serialVersionUID = 1;
 
-  CallFailedException(String gateway) {
+  private final boolean isPeerOlder;
+
+  CallFailedException(String gateway, boolean isPeerOlder) {
     super("gateway " + gateway + " failed the call; see its log");
+    this.isPeerOlder = isPeerOlder;
+  }
+
+  /** Returns whether the answering gateway, which may be a relay, runs a release before 0.4.0. */
+  public boolean isPeerOlder() {
+    return isPeerOlder;
   }
 }

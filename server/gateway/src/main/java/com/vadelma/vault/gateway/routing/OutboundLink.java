@@ -137,7 +137,7 @@ final class OutboundLink extends Link {
       requireRequest(calls.remove(number), number).complete(body);
     } else {
       requireRequest(calls.remove(number), number)
-          .completeExceptionally(new CallFailedException(gateway));
+          .completeExceptionally(new CallFailedException(gateway, isPeerOlder()));
     }
   }
 

@@ -3,18 +3,27 @@ package com.vadelma.vault.gateway.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.gateway.audit.AuditLog;
+import com.vadelma.vault.gateway.audit.AuditStartExchange;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A link to a silent peer in a cluster of 30 gateways, in virtual time. */
 class LinkLivenessTest implements Scheduler {
@@ -119,6 +128,43 @@ class LinkLivenessTest implements Scheduler {
     assertThat(link.isPeerOlder()).isTrue();
     link.enableClockFrames();
     assertThat(link.isPeerOlder()).isFalse();
+  }
+
+  /** An older release has no handler for the announcement, and must not block the gateway. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failedAnswerAnnouncesAnAuditStartOnlyIfThePeerIsOlder(
+      boolean isOlder, @TempDir Path directory) throws Exception {
+    link.handleHeartbeat(Unpooled.copyInt(0));
+    if (!isOlder) {
+      link.enableClockFrames();
+    }
+    var response = new CompletableFuture<byte[]>();
+    link.sendCall("g1", "audit.record-start", new byte[0], response);
+    link.handleMessage(Link.FrameType.CALL, 0, Unpooled.copyBoolean(false), new byte[0]);
+    var calls = new CountDownLatch(2);
+
+    try (var log =
+            new AuditLog(
+                directory.resolve("audit"),
+                Keyring.generate(new SecureRandom()),
+                "g0",
+                AuditLog.ROTATION_BYTES);
+        var exchange =
+            new AuditStartExchange(
+                log,
+                directory,
+                () -> List.of("g1"),
+                (_, _) -> {
+                  calls.countDown();
+                  return response.thenApply(_ -> new AuditStartExchange.Response(List.of()));
+                },
+                _ -> new CompletableFuture<>())) {
+      exchange.startAnnouncements();
+      calls.await();
+
+      assertThat(exchange.isStartAnnounced(() -> List.of("g0", "g1"))).isEqualTo(isOlder);
+    }
   }
 
   @Test
