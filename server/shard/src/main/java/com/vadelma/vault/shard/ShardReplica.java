@@ -213,6 +213,7 @@ public final class ShardReplica implements Shard {
   private ShardStatus buildStatus() {
     PageTable pages = directory.getPages();
     Extent oldest = pages.findExtentFrom(0);
+    SplitService splits = findSplitService();
     return new ShardStatus(
         environment.shard(),
         directory.getRecordCount(),
@@ -227,7 +228,7 @@ public final class ShardReplica implements Shard {
                 ? 0
                 : TimeUnit.MILLISECONDS.toSeconds(
                     directory.getClockMillis() - oldest.getOpenedAtMillis())),
-        ShardStatus.ExtentRange.of(pages),
+        splits != null && splits.mayHoldMovedRecords() ? null : ShardStatus.ExtentRange.of(pages),
         leader == null ? null : leader.getStatus());
   }
 

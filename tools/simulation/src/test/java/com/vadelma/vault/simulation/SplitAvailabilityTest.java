@@ -227,10 +227,44 @@ class SplitAvailabilityTest {
     assertThat(fetchUnreadablePageCount(grandchild)).isZero();
   }
 
+  /**
+   * A client may delete the record at the child, and the sweep may then move the parent's copy to a
+   * new extent. So the release of the parent's old extents is no evidence of an erasure.
+   */
+  @Test
+  void parentReportsNoExtentRangeWhileItHoldsCopiesOfMovedRecords() {
+    var root = new SimulatedCluster(1, _ -> createScenario(Scenario.Kind.SURVIVABLE_FAULTS));
+    var cluster = new SplitCluster(root, transport -> transport);
+    var loader = new SimulatedClients(root, new HistoryRecorder(1, root.events::getNowNanos), "r");
+    assertThat(loader.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    assertThat(fetchStatus(root).extentRange()).isNotNull();
+    root.getProviderNodes(0).forEach(node -> node.setForgingShares(true));
+    restartGateways(root);
+    cluster.startSplit();
+    assertThat(root.events.runUntil(TIMEOUT_NANOS, cluster::isSplitFinished)).isTrue();
+
+    for (int count = 0; count < 30; count++) {
+      assertThat(fetchStatus(root).extentRange()).as("the range with retained copies").isNull();
+      root.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+    }
+
+    root.getProviderNodes(0).forEach(node -> node.setForgingShares(false));
+    root.events.runFor(TimeUnit.SECONDS.toNanos(30));
+    cluster.checkRecordPlacement();
+    assertThat(cluster.shards).allMatch(shard -> fetchStatus(shard).extentRange() != null);
+    restartGateways(root);
+    root.events.runFor(TimeUnit.SECONDS.toNanos(5));
+    assertThat(fetchStatus(root).extentRange()).as("the range of the next leader").isNotNull();
+  }
+
   private static int fetchUnreadablePageCount(SimulatedCluster shard) {
+    return fetchStatus(shard).quarantinedPages();
+  }
+
+  private static ShardStatus fetchStatus(SimulatedCluster shard) {
     var status = shard.drawLeader().getReplica().getStatus();
     assertThat(shard.events.runUntil(TIMEOUT_NANOS, status::isDone)).isTrue();
-    return status.join().quarantinedPages();
+    return status.join();
   }
 
   private static void restartGateways(SimulatedCluster shard) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param quarantinedPages includes one page for each placeholder, whose pages the parent keeps
  * @param oldestKeyGeneration the oldest key generation that stored pages need
- * @param extentRange null from a gateway of release 0.2.0
+ * @param extentRange null from a gateway of release 0.2.0, and from a leader that may hold copies
+ *     of moved records, whose deletion at a child it does not see
  * @param leader null on a follower
  */
 public record ShardStatus(

@@ -23,6 +23,9 @@ final class RetainedRecords {
 
   private @Nullable RecordDropper dropper;
 
+  /** The handovers that wait for their next pass, outside {@link #handovers}. */
+  private int waitingCount;
+
   RetainedRecords(
       LeaderContext context,
       List<Handover> finishedHandovers,
@@ -33,7 +36,17 @@ final class RetainedRecords {
   }
 
   void addHandover(Handover handover) {
-    context.schedule(PASS_INTERVAL_NANOS, () -> handovers.add(handover));
+    waitingCount++;
+    context.schedule(
+        PASS_INTERVAL_NANOS,
+        () -> {
+          waitingCount--;
+          handovers.add(handover);
+        });
+  }
+
+  boolean isComplete() {
+    return handovers.isEmpty() && waitingCount == 0;
   }
 
   void runTick() {

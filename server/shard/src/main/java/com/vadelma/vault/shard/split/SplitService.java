@@ -80,6 +80,14 @@ public final class SplitService {
         attempt == null ? 0 : attempt.getFailedRecordCount());
   }
 
+  /** Returns whether this shard may hold a copy of a record that a child has deleted since. */
+  public boolean mayHoldMovedRecords() {
+    return current != null
+        || (retainedRecords == null
+            ? !ownership.listChildren().isEmpty()
+            : !retainedRecords.isComplete());
+  }
+
   /** Runs or refuses a client's operation. All earlier epochs' log entries must be applied. */
   public void dispatchOperation(PendingOperation pending) {
     operations.dispatchOperation(pending, ownerTest);
