@@ -30,6 +30,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(SharedCluster.class)
 class DrainTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration DRAIN_REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CHUNK_INTERVAL = Duration.ofMillis(100);
   private static final int CHUNK_COUNT = 50;
   private static final int CHUNK_BYTES = 128;
@@ -98,16 +99,20 @@ class DrainTest {
     try (var upload = new Upload(cluster, "drain-slow/0", records, Version.HTTP_1_1)) {
       upload.sendHead();
       upload.waitForContinue();
+      long stopNanos = System.nanoTime();
       FutureTask<?> stopTask = startStop(cluster);
       try {
         for (int index = 0; index < CHUNK_COUNT && !upload.response.isDone(); index++) {
           upload.sendChunk(index);
           Thread.sleep(CHUNK_INTERVAL.multipliedBy(4));
         }
-        assertThat(
-                upload.response.handle((reply, _) -> reply == null ? 0 : reply.statusCode()).join())
-            .as("a slow store is answered")
-            .isEqualTo(201);
+        int status =
+            upload.response.handle((reply, _) -> reply == null ? 0 : reply.statusCode()).join();
+        assertThat(Duration.ofNanos(System.nanoTime() - stopNanos))
+            .as("the time from SIGTERM to the end of the store, with status %d", status)
+            .isGreaterThanOrEqualTo(DRAIN_REQUEST_TIMEOUT);
+        assertThat(status).as("the status, or 0 for a closed connection").isIn(0, 201, 503);
+        assertThat(status).as("a slow store is answered").isEqualTo(201);
       } finally {
         stopTask.get();
       }

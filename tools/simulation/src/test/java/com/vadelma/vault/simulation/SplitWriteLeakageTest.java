@@ -21,15 +21,18 @@ import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.shard.split.SplitCodec;
 import com.vadelma.vault.shard.split.SplitReply;
 import com.vadelma.vault.shard.split.SplitRequest;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -87,9 +90,49 @@ class SplitWriteLeakageTest {
     }
   }
 
+  /** Each request to the child takes 1 s, and two thirds of the 2,400 stores do not move. */
+  @Test
+  @ExpectedFailure(issue = "N-cover-during-backlog", message = "cover during the backlog")
+  void coverContinuesWhileChangesHaveABacklog() {
+    var bodies = new ArrayList<SplitRequest.Body>();
+    var isSlow = new AtomicBoolean();
+    startSplit(
+        transport ->
+            new StalledTransport(
+                (child, request) -> {
+                  bodies.add(SplitCodec.decodeRequest(request).body());
+                  var delay = new CompletableFuture<Void>();
+                  root.events.schedule(
+                      isSlow.get() ? SECONDS.toNanos(1) : 0, () -> delay.complete(null));
+                  return delay.thenCompose(_ -> transport.sendRequest(child, request));
+                },
+                true));
+    isSlow.set(true);
+    for (int index = 0; index < 2400; index++) {
+      root.drawLeader().submitOperation(createStore(index, 8), _ -> {});
+      root.events.runFor(MILLISECONDS.toNanos(1) / 4);
+    }
+    assertThat(bodies)
+        .as("cover before the backlog")
+        .anyMatch(SplitRequest.PutCover.class::isInstance);
+    root.events.runFor(MILLISECONDS.toNanos(300));
+    bodies.clear();
+
+    root.events.runFor(SECONDS.toNanos(1));
+
+    assertThat(bodies).as("copies of changes").anyMatch(SplitRequest.PutRecord.class::isInstance);
+    assertThat(bodies.stream().filter(SplitRequest.PutCover.class::isInstance).count())
+        .as("cover during the backlog")
+        .isPositive();
+  }
+
   private void startSplit(boolean allowsCover) {
+    startSplit(transport -> new StalledTransport(transport, allowsCover));
+  }
+
+  private void startSplit(UnaryOperator<SplitEnvironment.Transport> decorator) {
     parentRecorder.attachTo(root);
-    cluster = new SplitCluster(root, transport -> new StalledTransport(transport, allowsCover));
+    cluster = new SplitCluster(root, decorator);
     childRecorder.attachTo(cluster.shards.get(1));
     var clients = new SimulatedClients(root, new HistoryRecorder(1, root.events::getNowNanos), "r");
     assertThat(clients.storeAllRecords(SECONDS.toNanos(60))).isTrue();

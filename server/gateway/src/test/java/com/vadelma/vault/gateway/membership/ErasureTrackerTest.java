@@ -43,6 +43,7 @@ class ErasureTrackerTest {
   private Instant now = START;
   private long nextNumber = 100;
   private long secondOldestNumber;
+  private int listedProvider;
   private long listedNumber = 100;
   private long listedBackupPosition = 101;
   private long incarnation;
@@ -98,6 +99,19 @@ class ErasureTrackerTest {
     observeHourly(2);
 
     assertThat(tracker.getErasedBefore()).as("erasure time after the removal").isNull();
+  }
+
+  /** A data-only load of an old dump brings back an extent after its partition's truncation. */
+  @Test
+  @ExpectedFailure(issue = "N-reloaded-shares", message = "erasure time after the load")
+  void timeDoesNotPassAnExtentThatADatabaseListsAgain() {
+    members = MEMBERS.subList(1, 2);
+    listedProvider = 1;
+    listedNumber = 99;
+
+    observeHourly(2);
+
+    assertThat(tracker.getErasedBefore()).as("erasure time after the load").isNull();
   }
 
   @Test
@@ -182,14 +196,15 @@ class ErasureTrackerTest {
     }
     if (request instanceof Request.ListExtents list) {
       Label extent =
-          secondShardKeys.computeExtentLabel(0, new ItemId(ItemId.KIND_DATA, 1, 0, listedNumber));
+          secondShardKeys.computeExtentLabel(
+              listedProvider, new ItemId(ItemId.KIND_DATA, 1, 0, listedNumber));
       // The sequence of a log segment's name is twice its position.
       Label segment =
           secondShardKeys.computeExtentLabel(
-              0, new ItemId(ItemId.KIND_BACKUP, 1, 0, 2 * listedBackupPosition));
+              listedProvider, new ItemId(ItemId.KIND_BACKUP, 1, 0, 2 * listedBackupPosition));
       return new Response.Extents(
           state,
-          list.owner() == secondShardKeys.getOwner(0)
+          list.owner() == secondShardKeys.getOwner(listedProvider)
               ? List.of(
                   new Response.ExtentSummary(extent, 1, 0),
                   new Response.ExtentSummary(segment, 1, 0))

@@ -10,6 +10,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -111,6 +112,40 @@ class BackupEndCheckerTest {
 
     assertThat(shard.deleteRecord(0))
         .isInstanceOf(isOld ? Outcome.Refused.class : Outcome.Deleted.class);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-backup-without-trailers", message = "a delete on the old directory")
+  void oldDirectoryIsRefusedAfterOneProviderRollsBackWithoutTrailers() throws Exception {
+    Checkpoint oldDirectory = shard.replica.captureCheckpoint();
+    for (int id = 0; id < 60; id++) {
+      assertThat(shard.deleteRecord(id)).isInstanceOf(Outcome.Deleted.class);
+    }
+    shard.disks.putAll(providerSnapshot);
+    shard.members.forEach(this::removeTrailers);
+
+    restartWithProviderSnapshot(oldDirectory);
+
+    assertThat(shard.deleteRecord(0))
+        .isInstanceOfAny(Outcome.Refused.class, Outcome.Deleted.class)
+        .as("a delete on the old directory")
+        .isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-backup-without-trailers", message = "a delete after a torn batch")
+  void currentDirectoryServesAfterATornBatchWithoutTrailersWhileTwoNodesAreDown() throws Exception {
+    writeTornBatch();
+    shard.disks.putAll(providerSnapshot);
+    shard.members.forEach(this::removeTrailers);
+    replaceNodesWithSpares(2);
+
+    restartWithProviderSnapshot(shard.replica.captureCheckpoint());
+
+    assertThat(shard.deleteRecord(0))
+        .isInstanceOfAny(Outcome.Refused.class, Outcome.Deleted.class)
+        .as("a delete after a torn batch")
+        .isInstanceOf(Outcome.Deleted.class);
   }
 
   /** Leaves the backup as release 0.3.0 wrote it. */
