@@ -16,3 +16,4 @@ No request waits for the search, because a silent host would turn the reason in 
 **Attempts that failed.** None.
 
 A second reader found that the search could also lead to an old primary that still has standbys. It now skips hosts on an older timeline; see `gatewayDoesNotLeaveAPromotedPrimaryForAnOlderTimeline`.
+A tester then found that a slow login to the old primary undid the choice. A login now replaces only the host that it began with; see `slowLoginToAnOldPrimaryDoesNotLeadBackToIt`.

@@ -26,4 +26,4 @@ None.
 
 ## Attempts that failed
 
-Adding 30 days only if the clock was behind that term missed the terms that a fence skips, as a second reader found.
+Adding 30 days only if the clock was behind that term missed the terms that a fence skips, as a second reader and a tester found.

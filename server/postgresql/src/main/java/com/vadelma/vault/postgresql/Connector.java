@@ -127,12 +127,14 @@ final class Connector {
     Properties properties = createProperties(settings);
     List<String> urls = splitUrl(settings.url());
     var failures = new ArrayList<String>();
-    int firstHostIndex = Math.max(0, urls.indexOf(LAST_HOST_URLS.getOrDefault(settings.url(), "")));
+    String lastUrl = LAST_HOST_URLS.computeIfAbsent(settings.url(), _ -> urls.getFirst());
+    int firstHostIndex = urls.indexOf(lastUrl);
     for (int offset = 0; offset < urls.size(); offset++) {
       int hostIndex = (firstHostIndex + offset) % urls.size();
       try {
         Connection connection = DriverManager.getConnection(urls.get(hostIndex), properties);
-        LAST_HOST_URLS.put(settings.url(), urls.get(hostIndex));
+        // A slow login must not undo a choice that was made since it began.
+        LAST_HOST_URLS.replace(settings.url(), lastUrl, urls.get(hostIndex));
         return connection;
       } catch (SQLException e) {
         String cause = e.getCause() == null ? "" : " (" + e.getCause().getMessage() + ")";

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -208,6 +210,36 @@ class PostgresqlStandbyTest {
       client.assertPutIsRefused("standby b");
 
       client.waitForProbe("Done");
+    }
+  }
+
+  @Test
+  void slowLoginToAnOldPrimaryDoesNotLeadBackToIt() throws Exception {
+    try (var oldPrimary = PostgresqlServer.startPrimary();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      oldPrimary.executeSql("CREATE ROLE vault LOGIN IN ROLE pg_read_all_stats");
+      oldPrimary.setSetting(STANDBY_NAMES, "ANY 1 (b)");
+      oldPrimary.setSetting("post_auth_delay", "1");
+      String url = PostgresqlServer.formatUrl(oldPrimary.getPort(), primary.getPort());
+      client.setConnection(new PostgresqlConnection(url, "vault", "unused", null, null));
+      var hasSucceeded = new AtomicBoolean();
+      Runnable probe =
+          () -> {
+            if (client.sendRequest(new Request.Probe()) instanceof Response.Done) {
+              hasSucceeded.set(true);
+            }
+          };
+
+      // Keeps a login to the old primary in progress until the other host is chosen.
+      for (int attempt = 0; attempt < 100 && !hasSucceeded.get(); attempt++) {
+        executor.execute(probe);
+        Thread.sleep(300);
+      }
+
+      for (int attempt = 0; attempt < 15; attempt++) {
+        assertThat(client.sendRequest(new Request.Probe())).isInstanceOf(Response.Done.class);
+        Thread.sleep(100);
+      }
     }
   }
 
