@@ -6,34 +6,30 @@
 
 These are known from reading the code, unless a line says otherwise.
 
-- A gateway with an old membership is refused only once a change of the voters is committed. Two such changes in a row that both end in 504 are not covered.
-- A proxied conditional write's deadline starts after its upload, so a first copy that is delayed by over ten minutes can apply after a 412.
-- A recovery from a backup without log entries does not know the terms of earlier recoveries, so a disk from between them can win.
+- A recovery with `--accept-empty-shard` that can read no backup does not know the terms of earlier recoveries, so a disk from between them can win.
+- After a lost write, a stale chunk header hides the current chunks within its length. Repair restores them.
 
 ## Only with data or nodes of 0.3.0
 
-- Gateways of 0.3.0 check no write deadline, name no voters in their votes, and adopt no announced term. A starting member can then wait for a silent gateway until they restart.
-- On a backup that 0.3.0 wrote, an old directory passes if one provider has rolled back too, and a torn last batch waits for two silent nodes. Both end once a leader of 0.4.0 has served.
+- Gateways of 0.3.0 check no write deadline, name no voters in their votes, complete no interrupted membership change, and adopt no announced term. A starting member can then wait for a silent gateway until they restart.
 - A node of 0.3.0 can copy a forged share in a repair. PostgreSQL shares of 0.3.0 that lose their count rows need the operator's SQL.
 - A split that a gateway of 0.3.0 accepted drops its old copies only once the child's leader runs 0.4.0.
 
-## Security and erasure
+## Linking
 
-- `erased_before` does not cover a data-only load into existing PostgreSQL tables. It may pass a deleted record that a parent shard keeps for a placeholder.
-- A split's cover traffic pauses while the copies of clients' changes have a backlog.
-- Any failed answer of a peer counts as the announcement of an audit start.
+- Entries that are requested together share a delay, so a provider that identifies one's flush narrows down the others'. No attack in the suite models that.
 
 ## Outages and wrong reports
 
+The manual states these as limits.
+
 - Five replicas wait for a dead gateway if another has an empty disk and the rest restart.
 - A lost gateway cannot be drained while a new child shard names it as a member and has no leader.
-- `status` reports writes that failing full backups block only as a backup extent that lacks a copy.
 - `recover` tries every pad for each fallback batch. After 170 s of failing full backups, a tester measured 76 s for 2,663 records.
-- A leader keeps its shard if its path to a provider carries a log batch but no flush. With a path that carries no put, the handover takes up to 20 s instead of 3 s.
+- With a path to a provider that carries no put, a handover takes up to 20 s instead of 3 s.
 - A split checks a PostgreSQL member's space only if it has `capacity_mib`.
-- Data extents are not swept while leaders change faster than they refill, unless space is low. While full backups keep failing, each change of leader adds about 1.5 s of backed-up log.
 - One record with an unknown outcome stops `restore`'s repeated recreations, with exit code 6.
-- `status` and `safe-to-stop` count an outdated copy of the credentials at a provider. It is replaced within a minute.
+- `status` and `safe-to-stop` count an unreadable copy of the credentials for up to a minute. `vadelma_unavailable_shards` counts a started child that has no leader and no records yet.
 - A relayed call has 10 s for the relay's own link, so a change of the largest credentials can give 503 there.
 
 ## Seen and never traced
@@ -43,6 +39,8 @@ On 0.4.0:
 - After a rolling upgrade and restarts, a split under load was unfinished after 60 s; a new cluster took 12 s.
 - On starved cores, small requests took over 10 s, stores of 16 MiB outlasted the client's timeout, and several acceptance tests failed.
 - On starved cores, one of ten handovers refused five stores with `overloaded`. Release 0.3.0 refused none beside it, and both had waits of about 6 s.
+- On starved cores, 65 of 148,000 requests of a rolling upgrade from 0.3.0 were refused despite retries.
+- The control of the write-order sweep missed its limit in two of three runs on real clusters.
 - During replacements of a provider that was low on space, one to seven deletes ended in 504 without a fault.
 - `BackupTest.statusCountsALostBackupCopy` failed in 2 of 120 runs while its fixture was unseeded.
 
