@@ -8,6 +8,8 @@ These are known from reading the code, unless a line says otherwise.
 
 - A recovery with `--accept-empty-shard` that can read no backup does not know the terms of earlier recoveries, so a disk from between them can win.
 - After a lost write, a stale chunk header hides the current chunks within its length. Repair restores them.
+- A gateway that restarts before it can record two PostgreSQL standbys with one name forgets them.
+- `membership apply` may give a node the id of a removed one with its name, after an interrupted removal or from an old directory.
 
 ## Only with data or nodes of 0.3.0
 
@@ -32,6 +34,11 @@ The manual states these as limits.
 - `status` and `safe-to-stop` count an unreadable copy of the credentials for up to a minute. `vadelma_unavailable_shards` counts a started child that has no leader and no records yet.
 - A relayed call has 10 s for the relay's own link, so a change of the largest credentials can give 503 there.
 
+These are not in the manual:
+
+- A stopped, drained gateway blocks `keys retire` until it is removed.
+- The space check of a drain counts an unreachable node's present bytes as 0.
+
 ## Seen and never traced
 
 On 0.4.0:
@@ -41,7 +48,8 @@ On 0.4.0:
 - On starved cores, one of ten handovers refused five stores with `overloaded`. Release 0.3.0 refused none beside it, and both had waits of about 6 s.
 - On starved cores, 65 of 148,000 requests of a rolling upgrade from 0.3.0 were refused despite retries.
 - The control of the write-order sweep missed its limit in two of three runs on real clusters.
-- During replacements of a provider that was low on space, one to seven deletes ended in 504 without a fault.
+- Without a fault, a few deletes ended in 504 during replacements of a provider that was low on space, and during a split with large stores on saturated cores.
+- One of 15 PostgreSQL failovers left the cluster unhealthy for over 120 s.
 - `BackupTest.statusCountsALostBackupCopy` failed in 2 of 120 runs while its fixture was unseeded.
 
 On 0.3.0:

@@ -33,4 +33,4 @@ Both commands list the credentials first. Concurrent issues take turns, for up t
 
 ## Attempts that failed
 
-None.
+Counting changed credentials, not names, let two resets hide an issue and its revocation, as a tester found; see `CredentialChangesTest`.

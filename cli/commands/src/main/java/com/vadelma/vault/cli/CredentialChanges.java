@@ -69,23 +69,27 @@ final class CredentialChanges {
     }
   }
 
-  /**
-   * Returns false only if each version since {@code earlier} is a visible change of another name.
-   */
   private boolean mayHaveBeenIssuedSince(Listing earlier, String name) {
-    Listing current;
     try {
-      current = fetchListing();
+      return mayHaveBeenIssuedBetween(earlier, fetchListing(), name);
     } catch (RefusedException _) {
       return true;
     }
+  }
+
+  /**
+   * Returns false only if each version since {@code earlier} is a visible change of another name.
+   */
+  static boolean mayHaveBeenIssuedBetween(Listing earlier, Listing current, String name) {
     long changeCount =
         Stream.concat(
                 current.credentials().stream()
                     .filter(each -> !earlier.credentials().contains(each)),
                 earlier.credentials().stream()
                     .filter(each -> !current.credentials().contains(each)))
-            .filter(each -> !each.name().equals(name))
+            .map(ListedGrant::name)
+            .filter(changedName -> !changedName.equals(name))
+            .distinct()
             .count();
     return changeCount == 0
         || earlier.version() == null
