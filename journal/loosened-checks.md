@@ -8,7 +8,7 @@ excuses only the wrong case.
 | Read-once (fb7b30f2, 0e44de19) | Confirmed | A share whose nodes are unreachable fails without a get, so its retry is a first read. That retry adds no allowed get at any node. |
 | `LOG_IS_BOUNDED`, lost flush (6022d9c8) | Confirmed | No leader can know of a lost put before its timeout. Only the pages retired meanwhile are excused, and the whole bound holds 3 s later. |
 | `LOG_IS_BOUNDED`, refill (54e59d85) | Product fixed, check narrowed | It hid that [the log grew during a refill](bugs/A16-unbounded-disk-use.md). Only earlier leaders' extents are excused, whose release would show the refill's dead pages. |
-| `LOG_IS_BOUNDED`, shrunk window | Replaced | In seed 68, a fault had lengthened the window, which the check excuses. It ran in the 50 ms between the window's end and the release of its extents. In that case alone, it now runs 150 ms later. |
+| `LOG_IS_BOUNDED`, shrunk window | Replaced | In seed 68, a fault had lengthened the window, which the check excuses. It ran in the 50 ms between the window's end and the release of its extents. It now runs 150 ms later if that window explains the whole excess, as a second reader proposed. |
 | `ShufflePoolTest` | Replaced | Two tests assumed independent delays of simultaneous entries. They now span several draws, with the same limits. |
 | `VaultClientTest`, unanswered probe | Confirmed | It failed once in CI with a reset, and in none of 300 repetitions. A reset ends a connection too; an unread session ticket is its likely cause. |
 | `RoundChecks`, documents | **Slightly weaker** | An almost idle shard passes as a document, whose equal puts from several gateways are excused. |

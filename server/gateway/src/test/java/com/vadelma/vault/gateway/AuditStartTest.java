@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test damages the audit logs for good, so it has its own cluster. */
 class AuditStartTest {
@@ -69,8 +71,9 @@ class AuditStartTest {
     return cluster.send(cluster.createRequest(gateway, "/v1/records/a")).statusCode();
   }
 
-  @Test
-  void gatewayServesOnlyOnceAnotherHasAnsweredItsStart() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gatewayServesOnlyOnceAnotherHasAnsweredItsStart(boolean hangs) throws IOException {
     var release = new CompletableFuture<Void>();
     var callCount = new AtomicInteger();
     for (int gateway : List.of(0, 1)) {
@@ -81,6 +84,9 @@ class AuditStartTest {
               RECORD_START,
               _ -> {
                 callCount.incrementAndGet();
+                if (hangs) {
+                  release.get();
+                }
                 if (!release.isDone()) {
                   throw new IOException("the call fails, as if a relay had lost its target");
                 }
@@ -91,7 +97,7 @@ class AuditStartTest {
     cluster.startGateway(2);
     cluster.waitUntilVoting();
     int earlierCallCount = callCount.get();
-    FakeCluster.waitUntil(() -> callCount.get() > earlierCallCount + 10);
+    FakeCluster.waitUntil(() -> callCount.get() > (hangs ? 0 : earlierCallCount + 10));
 
     assertThat(fetchRecord(2)).as("the status before the start is known").isEqualTo(503);
 

@@ -341,7 +341,8 @@ final class Simulation {
     if (nowNanos < readRetryEndNanos
         && countExcessLogPages() > 0
         && countWindowPages() <= computeMaxWindowPages()
-        && cluster.traffic.findMaxWindowPages(nowNanos - RELEASE_NANOS) > computeMaxWindowPages()) {
+        && countLogSlots() - LOG_SLACK_SLOTS
+            <= cluster.traffic.findMaxWindowPages(nowNanos - RELEASE_NANOS)) {
       cluster.events.runFor(RELEASE_NANOS);
     }
   }
