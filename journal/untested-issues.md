@@ -37,7 +37,8 @@ The manual states these as limits.
 These are not in the manual:
 
 - A stopped, drained gateway blocks `keys retire` until it is removed.
-- The space check of a drain counts an unreachable node's present bytes as 0.
+- The space check of a drain counts an unreachable node's present bytes as 0. If the layout narrows, it may refuse a drain that fits on unequal machines.
+- One unreadable record that a split's parent retains stops `erased_before`, and the warning blames a split or an upgrade.
 
 ## Seen and never traced
 
