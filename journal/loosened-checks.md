@@ -20,7 +20,7 @@ excuses only the wrong case.
 | Null samples (b048b3ad) | Confirmed for records; narrowed for charts | The provider knows the time, so the null sample must share it. A neighbour that overlaps any round of the query has some of its reads, and is now excluded. `KnownTimeTestsTest` has overlapping charts. |
 | Control of relocations (870b4e6b) | Restored | The control without the relocation floor and the pad pool is back, beside the other. It scores 0.024 to 0.052 on eight seeds, so the product's row has the stricter limit of 0.018, chosen after those results. |
 | `FailoverTest.refillDoesNotDelayFetches` | Replaced | It failed if one of its fetches hit a record that was retired after the successor's last update: 1 of 10 other request sequences did, without log padding too. Only those fetches may take 3 s. Such records must be under 3%, and none may have been in the pool 0.1 s earlier. |
-| Control of the write-order sweep | **Weaker**: no control runs on a real cluster | On real clusters of a loaded machine it scored 0.188 and 0.376, and 0.318 before log padding, against 0.35. The cause was not traced. In virtual time it scores 0.49 to 0.55, so it runs there, with its own product row and the same limit. The product's row on a real cluster stays. |
+| Control of the write-order sweep | Unchanged | It scored 0.188, 0.318 and 0.376 on starved cores, and must exceed 0.35. The cause is not traced. A second reader did not confirm a replacement in virtual time, so it runs on a real cluster. |
 | Popular records (43b96791), read only | Stricter | Three standard errors of all batches are a lower rate than those of a sample. |
 | `BatchGetTest` | Replaced | The old bound forbade the lookups that W5 needs for a 404. Body reads must be exactly 8, not at most 72, and lookups at most one for each id. |
 | `AdministrationTest` | Replaced | It expected service from two restarted gateways of three, which was H3. It checks both ways back: the third gateway and the override. |

@@ -183,6 +183,7 @@ final class Criteria {
           createControl(Mechanism.PAD_POOL, BACKUP_LABELS, QUIET),
           createControl(Mechanism.ROUND_FLOOR, STORE_TIME, QUIET),
           createControl(Mechanism.ROUND_FLOOR, FETCH_TIME, QUIET),
+          createControl(Mechanism.WRITE_ORDER_SWEEP, OVERWRITTEN_PAGES, ZIPFIAN),
           createControl(Mechanism.DEAD_PAGE_READS, OVERWRITTEN_PAGES, FRAGMENTED));
 
   /** The operations per round at which a shard leaks most. */
@@ -224,8 +225,6 @@ final class Criteria {
               Mechanism.RELOCATION_FLOOR,
               Mechanism.PAD_POOL,
               Mechanism.STAGGERED_READS),
-          createSweepRow(Set.of()),
-          createSweepRow(Set.of(Mechanism.WRITE_ORDER_SWEEP)),
           createFragmentRow(Set.of()),
           createFragmentRow(Set.of(Mechanism.FRAGMENT_SPREADING)));
 
@@ -349,13 +348,6 @@ final class Criteria {
   private static Row createFragmentRow(Set<Mechanism> disabledMechanisms) {
     return new Row(
         SPREAD_FRAGMENTS, new Experiment(LARGE_BUSY, Scale.SMALL, disabledMechanisms, 100), 0.05);
-  }
-
-  /** In virtual time, because on a real cluster the control varies around its limit. */
-  private static Row createSweepRow(Set<Mechanism> disabledMechanisms) {
-    var experiment =
-        new Experiment(ZIPFIAN, Scale.SMALL, disabledMechanisms, ZIPFIAN.operationsPerRound);
-    return new Row(OVERWRITTEN_PAGES, experiment, 0.35);
   }
 
   private static Row createRow(LinkingTest test, Workload workload, double limit) {
