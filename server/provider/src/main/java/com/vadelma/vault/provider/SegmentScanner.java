@@ -39,7 +39,9 @@ final class SegmentScanner {
     while (offset + ChunkFormat.ALIGNMENT <= segment.fileBytes) {
       int start = moveWindow(offset);
       ChunkFormat.Header header = ChunkFormat.parseHeader(window, start, segment, offset);
-      if (header != null && (chunks.isEmpty() || header.sequence() >= segment.sequence)) {
+      if (header != null
+          && (chunks.isEmpty() || header.sequence() >= segment.sequence)
+          && !isOverwritten(header)) {
         // After a lost write, stale chunks of a recycled file precede the current ones. Either may
         // be acknowledged, so both are kept, and compaction verifies them.
         segment.isDamaged |= !chunks.isEmpty() && header.sequence() > segment.sequence;
@@ -57,6 +59,40 @@ final class SegmentScanner {
     }
     segment.addGarbage(gapStart, gapHasData ? segment.fileBytes : gapStart, nowNanos);
     return chunks;
+  }
+
+  /**
+   * Returns whether a chunk with a higher sequence starts within the chunk of {@code header}. That
+   * header is then a stale one which a lost write has left, and skipping its chunk would hide
+   * current ones. Behind the file's first commit, the sequence alone identifies stale headers.
+   */
+  private boolean isOverwritten(ChunkFormat.Header header) {
+    Chunk chunk = header.chunk();
+    if (chunk.offset >= StreamWriter.MAX_COMMIT_BYTES
+        || chunk.areSharesIntact(ByteBuffer.allocate(chunk.getLength()))) {
+      return false;
+    }
+    try {
+      boolean isOverwritten = new SegmentScanner(segment, nowNanos).containsNewerHeader(header);
+      segment.isDamaged |= isOverwritten;
+      return isOverwritten;
+    } catch (IOException e) {
+      // Keeps the chunk, so that a bad sector costs only its shares and does not fail the start.
+      return false;
+    }
+  }
+
+  private boolean containsNewerHeader(ChunkFormat.Header outer) throws IOException {
+    Chunk chunk = outer.chunk();
+    int end = Math.min(segment.fileBytes, chunk.offset + chunk.getLength());
+    for (int offset = chunk.offset; offset < end; offset += ChunkFormat.ALIGNMENT) {
+      ChunkFormat.Header inner =
+          ChunkFormat.parseHeader(window, moveWindow(offset), segment, offset);
+      if (inner != null && inner.sequence() > outer.sequence()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Makes the window cover any header at {@code offset}, and returns the index of that offset. */

@@ -30,7 +30,7 @@ final class StreamWriter {
   /** The limit on the queue of each stream other than {@link Stream#DATA}. */
   static final int MAX_QUEUED_BYTES = 16 << 20;
 
-  private static final int MAX_COMMIT_BYTES = 2 << 20;
+  static final int MAX_COMMIT_BYTES = 2 << 20;
 
   private final Stream stream;
   private final Scheduler scheduler;

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskDamageTest {
   private static final int SHARE_COUNT = 300;
@@ -53,6 +55,27 @@ class DiskDamageTest {
     node.restart();
 
     assertThat(node.countServedShares(laterPut)).isEqualTo(10);
+  }
+
+  /** The stale header's chunk of 40 shares covers the later chunk, or only its start. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 60})
+  void staleHeaderHidesNoChunkWithinItsLength(int laterShareCount) throws IOException {
+    node.call(createPut(random, createLabel(random), 40));
+    var staleBlock = ByteBuffer.allocate(StreamWriter.BLOCK_BYTES);
+    node.disk.openFile(1).read(staleBlock, 0);
+    node.restart();
+    node.call(createPut(random, createLabel(random), 1));
+    Request.Put laterPut = createPut(random, createLabel(random), laterShareCount);
+    node.call(laterPut);
+
+    node.disk.openFile(2).write(staleBlock.flip(), 0);
+    node.restart();
+
+    assertThat(node.countServedShares(laterPut)).isEqualTo(laterShareCount);
+    node.advanceTime(TestNode.ERASURE_TIMEOUT.multipliedBy(2));
+    node.restart();
+    assertThat(node.countServedShares(laterPut)).as("after erasure").isEqualTo(laterShareCount);
   }
 
   @Test
