@@ -14,6 +14,7 @@ Models compiled these tables by reading the code while they fixed those bugs.
 | `StreamWriter.commitStagedChunks` | marks a failed write's range as garbage | never acknowledged or indexed |
 | `Cleaner.eraseGarbage` | zeroes ranges, unlinks files | only garbage ranges; a file only with no live chunk (unreadable shares are live) |
 | `SegmentPool.activateSegment`, `SegmentSummary` | overwrite a file or its summary | no live chunk; the summary is redundant |
+| `DuplicateStandbyDetector` | delete its file of pending markers | the server has committed the marker tables |
 | `Sweeper.releaseExtents`, `LogExtents.releaseExtents`, `ExtentDeleter` | delete an extent | its release is committed (no reference, not pinned) and backed up |
 | `Sweeper.releaseDroppedPads` | deletes an extent out of write order | it never held a share of a page; the directory rejects the release of a referenced extent |
 | `RecordDropper` | deletes a parent's copy of a record | the active child's backed-up state has no placeholder for it |

@@ -22,17 +22,18 @@ The wait after a commit accepted a connection whose position was hidden, and any
 - A gateway that sees two standbys of one name flush new WAL creates a marker table. The name then stays refused after one of them
   disconnects, also after a failover. One connection that only lingers flushes nothing, and leaves no marker.
 - The marker goes into a schema in which the role may create tables. A tester found that it was silently not created if the `search_path` began with
-  another schema, and lost 3,987 of 4,000 records by promoting the stale standby. A gateway that cannot create it refuses the server until it can, or restarts.
+  another schema, and lost 3,987 of 4,000 records by promoting the stale standby. A gateway that cannot create it refuses the server until it can.
+- A gateway forgot a marker that it had not created when it restarted. It now saves it in its data directory before the attempt, and deletes that file afterwards.
 - The first request that sees both waits up to 0.8 s for that flush. Earlier it took up to three requests, and a duplicate that left between them was missed.
 
-Two standbys of one name that no gateway sees at the same time cannot be detected. The primary keeps no state of a disconnected standby, and
-the sequence equals the replacement of a lost machine. Promoting the older one is like restoring a backup, which the manual forbids. `duplicateThatNoRequestHasSeenIsDetected` is an expected failure (N-unseen-duplicate).
+Two standbys of one name that no gateway sees at the same time [cannot be detected](N-unseen-duplicate.md).
 
 ## Test
 
 `PostgresqlStandbyTest`: `roleWithoutStatisticsIsRefused`, `twoStandbysWithOneNameAreRefused`,
 `nameThatAnyStandbyCanHaveIsRefused`, `disconnectedStandbyWithADuplicateNameIsDetected`,
-`duplicateThatOnlyOneRequestHasSeenIsDetected`, `duplicateIsDetectedDespiteASchemaWithoutTheCreatePrivilege` and `lingeringConnectionIsNotRecordedAsADuplicate`.
+`duplicateThatOnlyOneRequestHasSeenIsDetected`, `duplicateIsDetectedDespiteASchemaWithoutTheCreatePrivilege`,
+`duplicateWithoutAMarkerIsDetectedAfterARestartOfTheGateway` and `lingeringConnectionIsNotRecordedAsADuplicate`.
 
 ## Cost
 

@@ -1,5 +1,10 @@
 package com.vadelma.vault.postgresql;
 
+import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DuplicateStandbyDetector {
   private static final Logger LOG = LoggerFactory.getLogger(DuplicateStandbyDetector.class);
+  private static final int FORMAT_VERSION = 1;
 
   /** Returns the process ids of the connections that share their name, or null. */
   private static final String LIST_DUPLICATE_PIDS =
@@ -90,6 +96,16 @@ final class DuplicateStandbyDetector {
   /** The markers that are due and not yet created, as the text of an array. */
   private final AtomicReference<@Nullable String> pendingMarkers = new AtomicReference<>();
 
+  /** The content of {@link #pendingFile}. */
+  private record PendingContent(int formatVersion, String markers) {}
+
+  /** Exists while markers are due and not yet created, so that they outlast a restart. */
+  private final Path pendingFile;
+
+  DuplicateStandbyDetector(Path pendingFile) {
+    this.pendingFile = pendingFile;
+  }
+
   /**
    * Call it repeatedly while the server is refused. It waits briefly for the standbys when it first
    * sees them, since one may be gone at the next call.
@@ -98,18 +114,42 @@ final class DuplicateStandbyDetector {
    */
   void recordDuplicates(Connection connection) throws SQLException {
     if (pendingMarkers.get() == null) {
+      loadPendingMarkers();
+    }
+    if (pendingMarkers.get() == null) {
       findDuplicates(connection);
     }
     String markers = pendingMarkers.get();
     if (markers == null) {
       return;
     }
+    savePendingMarkers(markers);
     try (Statement statement = connection.createStatement()) {
       statement.execute(CREATE_MARKER_TABLES.formatted(markers));
+      Files.deleteIfExists(pendingFile);
       pendingMarkers.compareAndSet(markers, null);
-    } catch (SQLException e) {
+    } catch (SQLException | IOException e) {
       throw new SQLException(
           "refused, because two standbys have used one name, and that cannot be recorded", e);
+    }
+  }
+
+  /** An unreadable file throws ConfigException, which refuses the server. */
+  private void loadPendingMarkers() {
+    if (Files.exists(pendingFile)) {
+      PendingContent content = Json.readFile(pendingFile, PendingContent.class);
+      ConfigFiles.checkFormatVersion(pendingFile, content.formatVersion(), FORMAT_VERSION);
+      pendingMarkers.compareAndSet(null, content.markers());
+    }
+  }
+
+  private void savePendingMarkers(String markers) {
+    try {
+      if (!Files.exists(pendingFile)) {
+        Json.writeFileDurably(pendingFile, new PendingContent(FORMAT_VERSION, markers));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", pendingFile, e.toString());
     }
   }
 

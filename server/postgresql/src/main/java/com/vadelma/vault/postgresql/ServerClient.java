@@ -60,7 +60,7 @@ final class ServerClient {
   private final Label writeProbeExtent;
   private final GatewayConfig config;
   private final Connector connector = new Connector();
-  private final DuplicateStandbyDetector duplicateDetector = new DuplicateStandbyDetector();
+  private final DuplicateStandbyDetector duplicateDetector;
   private final AtomicLong nextMaintenanceNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong nextHostSearchNanos = new AtomicLong(System.nanoTime());
   private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_REQUESTS);
@@ -80,6 +80,9 @@ final class ServerClient {
     name = member.name();
     writeProbeExtent = Label.getWriteProbeExtent(member.id());
     this.config = config;
+    duplicateDetector =
+        new DuplicateStandbyDetector(
+            config.dataDirectory().resolve("duplicate-standbys-" + name + ".json"));
   }
 
   void send(Request request, long timeoutNanos, Consumer<Response> callback) {

@@ -185,6 +185,29 @@ class PostgresqlStandbyTest {
   }
 
   @Test
+  void duplicateWithoutAMarkerIsDetectedAfterARestartOfTheGateway()
+      throws IOException, SQLException {
+    primary.executeSql("REVOKE CREATE ON SCHEMA public FROM vault");
+    try (var duplicate = primary.startStandby("b")) {
+      primary.executeSql(WAIT_FOR_TWO_STANDBYS);
+      client.assertPutIsRefused("that cannot be recorded");
+      duplicate.killProcesses();
+      primary.executeSql(WAIT_FOR_ONE_STANDBY);
+
+      client.restartTransport();
+
+      client.assertPutIsRefused("that cannot be recorded");
+      primary.executeSql("GRANT CREATE ON SCHEMA public TO vault");
+      client.assertPutIsRefused("DROP TABLE " + DUPLICATE_MARKER);
+    } finally {
+      primary.executeSql(
+          "GRANT CREATE ON SCHEMA public TO vault", "DROP TABLE IF EXISTS " + DUPLICATE_MARKER);
+    }
+    client.restartTransport();
+    client.storeShare(8);
+  }
+
+  @Test
   @ExpectedFailure(issue = "N-unseen-duplicate", message = "a put that a standby named b lacks")
   void duplicateThatNoRequestHasSeenIsDetected() throws IOException, SQLException {
     try (var duplicate = primary.startStandby("b")) {
