@@ -16,12 +16,12 @@ in a mixed cluster, also removed the refusal.
 
 ## Fix
 
-A gateway refuses a split unless every gateway answers with release 0.4.0 or later. `check-upgrade` expects that message.
-A gateway of 0.3.0 still accepts a split, which then waits for the upgrade of the child's leader.
+A gateway refuses a split unless every gateway answers with release 0.4.0 or later. The command checks the same before it sends the request,
+since a gateway of 0.3.0 accepts it. `check-upgrade` expects that message. A split that the command of 0.3.0 starts still waits for the upgrade of the child's leader.
 
 ## Test
 
-`MixedReleaseSplitTest`.
+`MixedReleaseSplitTest` and `SplitCommandTest`.
 
 ## Cost
 
@@ -29,4 +29,4 @@ One status call to each gateway for each requested split.
 
 ## Attempts that failed
 
-None.
+The check in the gateways alone: `check-upgrade` failed when its command reached a gateway of 0.3.0.

@@ -1,9 +1,9 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
-import com.vadelma.vault.client.RefusedException;
-import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Release;
+import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.gateway.membership.ShardSplitter;
 import java.io.IOException;
 import java.util.List;
@@ -31,7 +31,20 @@ final class ShardsCommand {
       @Mixin WaitOption waitOption)
       throws IOException, InterruptedException {
     try (var observer = new ClusterObserver(cluster.readClientConfig())) {
-      startSplit(observer.getClient(), shardCount);
+      // A gateway of release 0.3.0 accepts a split during an upgrade, and the split then stalls.
+      ClusterReport initial = observer.fetchReport();
+      if (shardCount > initial.shards().size()
+          && !initial.gateways().stream().allMatch(ShardsCommand::allowsSplit)) {
+        System.err.println(
+            "vadelma: the split is refused: every gateway must be reachable and run release 0.4.0"
+                + " or later; see 'vadelma status'");
+        return ExitCode.REFUSED;
+      }
+      observer
+          .getClient()
+          .call(
+              ApiRequest.of("PUT", "/v1/admin/shards")
+                  .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
       List<String> steps =
           observer.waitUntilClear(
               waitOption.getTimeout(),
@@ -47,19 +60,8 @@ final class ShardsCommand {
     }
   }
 
-  private static void startSplit(VaultClient client, int shardCount) {
-    try {
-      client.call(
-          ApiRequest.of("PUT", "/v1/admin/shards")
-              .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
-    } catch (RefusedException e) {
-      // A gateway of an earlier release lacks the path.
-      if (e.getStatus() == 404) {
-        System.err.println(
-            "vadelma: a split needs every gateway to run release 0.4.0 or later; see 'vadelma"
-                + " status'");
-      }
-      throw e;
-    }
+  private static boolean allowsSplit(ClusterReport.GatewayReport gateway) {
+    String version = gateway.version();
+    return version == null ? gateway.drained() : !Release.VERSIONS_BEFORE_0_4.contains(version);
   }
 }

@@ -96,7 +96,7 @@ class MembershipExitCodeTest {
     sendJson(exchange, status, Map.of("type", "urn:vadelma:problem:" + code, "detail", code));
   }
 
-  private static void sendJson(HttpExchange exchange, int status, Object value) throws IOException {
+  static void sendJson(HttpExchange exchange, int status, Object value) throws IOException {
     byte[] body = Json.toBytes(value);
     exchange.getRequestBody().readAllBytes();
     exchange.sendResponseHeaders(status, body.length);
