@@ -28,12 +28,16 @@ Also open: a copy of a write without a key or a condition applies again. It is b
 and refusing identical requests would block those for ten minutes. A copy whose token was revoked after the first gets 401. It equals a new request with that
 token, and answering those with 504 would hide every revocation and expiry from clients behind a proxy.
 
+Also open: a proxy that is set to repeat POST, which RFC 9110 forbids, defeats the Java client too. A model that wrote none of the code, testing proxies, showed it with
+nginx's `non_idempotent` and HAProxy's `retry-on`: `put` exited with 5, and the record was stored. The client sees one request and one refusal, and the
+gateway that refuses has no quorum, so neither can know of the first copy. The only remedy is to refuse no write behind a proxy. The manual names both settings.
+
 The audit log and the metrics have the refusal itself, or 422 for an identical request. With 504 there, `restore` took the record for unrestorable.
 
 ## Test
 
 `WriteEncodingTest`, `ProxyRetryTest`, `RequestIdentityTest.postWithAMethodHeaderIsThatRequest`, `ExamplesTest`, `OpenApiTest.generatedClientsMustSendAnIdempotencyKey`.
-`RequestIdentityTest.plainPutThatAProxyRepeatsIsNotReportedAsRefused` and two tests in `ProxyRetryTest` show the open parts, and are expected to fail.
+`RequestIdentityTest.plainPutThatAProxyRepeatsIsNotReportedAsRefused` and three tests in `ProxyRetryTest` show the open parts, and are expected to fail.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package com.vadelma.vault.deployment;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
@@ -129,17 +130,42 @@ public final class RecoveryCopy {
   }
 
   /**
-   * Returns one file for each distinct keyring in the bundles of the gateways of {@code current}.
+   * Returns one file for each distinct keyring of the authority and the gateways of {@code
+   * current}.
    */
   public Collection<Path> listKeyringFiles(Membership current) throws IOException {
     var filesByContent = new LinkedHashMap<ByteBuffer, Path>();
-    for (String name : current.listGatewayNames()) {
-      Path file = copy.getBundleDirectory(name).resolve(Deployment.KEYRING_FILE);
-      if (Files.isRegularFile(file)) {
-        filesByContent.putIfAbsent(ByteBuffer.wrap(Files.readAllBytes(file)), file);
-      }
+    for (Path file : listKeyFiles(current, Deployment.KEYRING_FILE)) {
+      filesByContent.putIfAbsent(ByteBuffer.wrap(Files.readAllBytes(file)), file);
     }
     return filesByContent.values();
+  }
+
+  /**
+   * Returns the existing files named {@code fileName} of the gateways' bundles and the authority.
+   */
+  private List<Path> listKeyFiles(Membership current, String fileName) {
+    return Stream.concat(
+            listBundles(current).stream().map(bundle -> bundle.resolve(fileName)),
+            Stream.of(copy.getAuthorityFile(fileName)))
+        .filter(Files::isRegularFile)
+        .toList();
+  }
+
+  /** The command cannot unwrap a keyring, so it compares the fingerprints with each other. */
+  private void checkKeyFiles(Membership current) {
+    Path keyringFile = copy.getAuthorityFile(Deployment.KEYRING_FILE);
+    if (!Files.isRegularFile(keyringFile)) {
+      throw new ConfigException(keyringFile + " does not exist");
+    }
+    List<Path> files = listKeyFiles(current, GatewayConfig.FINGERPRINT_FILE_NAME);
+    for (Path file : files) {
+      if (!ConfigFiles.readText(file)
+          .strip()
+          .equals(ConfigFiles.readText(files.getLast()).strip())) {
+        throw new ConfigException(file + " differs from " + files.getLast());
+      }
+    }
   }
 
   /** Returns why the copy does not fit the running cluster, apart from the keyrings' contents. */
@@ -151,6 +177,7 @@ public final class RecoveryCopy {
       for (String name : List.of(NodeTls.GATEWAY_AUTHORITY_FILE, NodeTls.PROVIDER_AUTHORITY_FILE)) {
         var _ = new CertificateAuthority(copy.getAuthorityFile(name));
       }
+      checkKeyFiles(current);
     } catch (ConfigException e) {
       problems.add(String.valueOf(e.getMessage()));
     }

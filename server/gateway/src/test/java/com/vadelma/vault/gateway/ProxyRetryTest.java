@@ -97,6 +97,22 @@ class ProxyRetryTest extends FakeClusterTestBase {
         .isEqualTo(BODY);
   }
 
+  /** The copy is byte for byte a first request, and a gateway without a quorum knows no key. */
+  @Test
+  @ExpectedFailure(issue = "L17", message = "the status of a repeated POST that was applied")
+  void copyOfAPostIsNotReportedAsRefused() throws IOException {
+    String head =
+        "POST /v1/records/posted HTTP/1.1\r\nVadelma-Method: PUT\r\nIdempotency-Key: posted"
+            + "\r\nX-Forwarded-For: 192.0.2.1";
+    assertThat(sendRequest(1, head, "first")).isEqualTo(201);
+    cluster.store.outcomeEditor =
+        _ -> new Outcome.Refused(Outcome.RefusalCause.PROVIDER_UNAVAILABLE);
+
+    assertThat(sendRequest(2, head, "first"))
+        .as("the status of a repeated POST that was applied")
+        .isNotEqualTo(503);
+  }
+
   /** The copy is byte for byte a new request with a revoked token, which must get 401. */
   @Test
   @ExpectedFailure(issue = "L17", message = "the status of an applied store")

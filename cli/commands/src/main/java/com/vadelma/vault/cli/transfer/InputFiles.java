@@ -60,6 +60,7 @@ final class InputFiles implements Closeable {
     try {
       archives.add(FileSystems.newFileSystem(argument));
       checkUniqueNames(argument);
+      checkNoPrefix(argument);
     } catch (ZipException | ProviderNotFoundException e) {
       throw new ConfigException(
           "the zip archive %s cannot be read (%s); unpack it, or replace it with an intact copy"
@@ -79,6 +80,21 @@ final class InputFiles implements Closeable {
               "the zip archive %s has several members named %s; unpack them under different names"
                   .formatted(archive, member.getName()));
         }
+      }
+    }
+  }
+
+  /** Zip readers show only the last archive of a file, which may be a member of a truncated one. */
+  private static void checkNoPrefix(Path archive) throws IOException {
+    try (var zip =
+        org.apache.commons.compress.archivers.zip.ZipFile.builder()
+            .setPath(archive)
+            .setIgnoreLocalFileHeader(true)
+            .get()) {
+      if (zip.getFirstLocalFileHeaderOffset() > 0) {
+        throw new ZipException(
+            "%d bytes precede its last archive, so it is truncated or concatenated"
+                .formatted(zip.getFirstLocalFileHeaderOffset()));
       }
     }
   }
@@ -113,6 +129,7 @@ final class InputFiles implements Closeable {
             hiddenFiles.add(new InputFile(file, false, null));
           }
         } else if (hasDataName) {
+          StandardStreams.checkInput(file);
           addFile(file);
         } else if (!file.endsWith(ManifestSignature.FILE_NAME)) {
           skippedFiles.add(new InputFile(file, false, null));

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -289,6 +290,30 @@ class ImportFormatsTest {
 
     assertThatThrownBy(() -> importer.importFiles(archive))
         .hasMessageContaining("several members named a.ndjson");
+  }
+
+  @Test
+  void concatenatedZipsAreRefused() throws IOException {
+    byte[] first = Files.readAllBytes(writeZip(Map.of("a.ndjson", PATIENT)));
+    byte[] second = Files.readAllBytes(writeZip(Map.of("b.ndjson", PATIENT)));
+    Path archive = Files.write(directory.resolve("all.zip"), first);
+    Files.write(archive, second, StandardOpenOption.APPEND);
+
+    assertThatThrownBy(() -> importer.importFiles(archive))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(first.length + " bytes precede");
+    assertThat(importer.records).isEmpty();
+  }
+
+  @Test
+  void unreadableFileInADirectoryIsAUsageError() throws IOException {
+    Files.writeString(directory.resolve("a.ndjson"), PATIENT);
+    Files.createSymbolicLink(directory.resolve("b.ndjson"), Path.of("missing"));
+
+    assertThatThrownBy(() -> importer.importFiles(directory))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("b.ndjson does not exist or is not readable");
+    assertThat(importer.records).isEmpty();
   }
 
   @Test

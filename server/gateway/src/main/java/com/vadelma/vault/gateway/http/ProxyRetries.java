@@ -30,7 +30,7 @@ final class ProxyRetries {
     }
     return Reply.ofProblem(
         Problem.OUTCOME_UNKNOWN,
-        "This gateway refused the request with %s, but the proxy may have sent it to another one before. Fetch the record to find out. A POST with Vadelma-Method is never repeated, and gets the refusal."
+        "This gateway refused the request with %s, but the proxy may have sent it to another one before. Fetch the record to find out. A POST with Vadelma-Method, which a proxy must not repeat, gets the refusal."
             .formatted(problem.getCode()));
   }
 

@@ -1,0 +1,29 @@
+# `import` skipped the first of two concatenated zips, and exited with 0
+
+## Found by
+
+A model that wrote none of the code, testing imports.
+
+## Symptom
+
+`cat a.zip b.zip` imported only `b.zip`. A truncated archive with an uncompressed inner one imported only the inner one.
+
+## Cause
+
+Zip readers take the last end record, and accept any bytes before that archive.
+
+## Fix
+
+`InputFiles` refuses an archive that does not start at offset 0, with exit code 2.
+
+## Test
+
+`ImportFormatsTest.concatenatedZipsAreRefused`.
+
+## Cost
+
+One more read of the central directory.
+
+## Attempts that failed
+
+None.
