@@ -103,7 +103,10 @@ public final class GatewayRecovery {
             restored == null
                 ? null
                 : new GroupSeeder.Seed(
-                    restored.checkpoint(), restored.lastTerm(), restored.recoveryCount()),
+                    restored.checkpoint(),
+                    restored.lastTerm(),
+                    restored.recoveryCount(),
+                    !restored.damage().isEmpty()),
             Instant.now());
       }
     }
