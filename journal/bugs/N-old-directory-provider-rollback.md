@@ -14,7 +14,7 @@ The last batches of the backup lacked one provider's shares, and `BackupEndCheck
 
 ## Fix
 
-The [trailers](L12-old-directory-served.md) show the end of the backup in any one node's listing. A backup that 0.3.0 wrote has none, so the gap remains until the first leader of 0.4.0 has served.
+The [trailers](L12-old-directory-served.md) show the end of the backup in any one node's listing. A backup that 0.3.0 wrote has none, so [a narrower gap](N-backup-without-trailers.md) remains until the first leader of 0.4.0 has served.
 
 ## Test
 

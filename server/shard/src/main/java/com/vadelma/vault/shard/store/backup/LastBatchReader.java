@@ -50,6 +50,9 @@ final class LastBatchReader {
   /** The added slots are drawn from this many of the last ones. */
   private static final int COVER_RANGE = 96;
 
+  /** The most pages that are read from before a provider's loss of the last batches. */
+  private static final int MAX_EARLIER_PAGE_COUNT = 64;
+
   private static final int MAX_TIMEOUT_FACTOR = 8;
 
   private final BackupContext backup;
@@ -173,12 +176,12 @@ final class LastBatchReader {
         .sorted(Comparator.comparingLong(BatchTrailer::position).reversed())
         .forEach(lastTrailers::add);
     if (lastTrailers.isEmpty()) {
-      locatePages(slotIds);
+      locatePages(slotIds, lastSlotIds);
     }
   }
 
   /** Repeats the writer's exchanges of pads, with slot ids in place of shares. */
-  private void locatePages(NavigableSet<Long> slotIds) {
+  private void locatePages(NavigableSet<Long> slotIds, long[] lastSlotIds) {
     if (name.kind() != Kind.SEGMENT) {
       slotIds.forEach(slotId -> slotIdsByPage.put(slotId, repeatForProviders(slotId)));
       return;
@@ -191,13 +194,46 @@ final class LastBatchReader {
     padPool.fillPool(
         () -> BackupFormat.PAD_SLOT_IDS.stream().map(LastBatchReader::repeatForProviders).toList());
     long firstPageId = slotIds.isEmpty() ? 0 : findFirstPageId(slotIds.last());
+    var earlierPages = new TreeMap<Long, List<Long>>();
     for (long pageId : slotIds) {
       List<Long> pageSlotIds =
           padPool.exchangePads(format.computeSelector(pageId), repeatForProviders(pageId));
-      if (pageId >= firstPageId) {
-        slotIdsByPage.put(pageId, pageSlotIds);
-      }
+      (pageId >= firstPageId ? slotIdsByPage : earlierPages).put(pageId, pageSlotIds);
     }
+    // A crash tears only the last batch, so a provider that lacks the one before it has rolled
+    // back.
+    long minLastSlotId = Arrays.stream(lastSlotIds).min().orElseThrow();
+    if (attemptIndex > 0
+        && minLastSlotId > 0
+        && !slotIds.isEmpty()
+        && BackupFormat.toBatchIndex(minLastSlotId) + 1
+            < BackupFormat.toBatchIndex(slotIds.last())) {
+      addLastListedBatches(earlierPages, lastSlotIds);
+    }
+  }
+
+  /**
+   * Adds the last batches of {@code earlierPages} that need no slot after a provider's {@code
+   * lastSlotIds}. Pages take older pads, so some batches from after a rollback are among them.
+   */
+  private void addLastListedBatches(
+      NavigableMap<Long, List<Long>> earlierPages, long[] lastSlotIds) {
+    int remainingPageCount = MAX_EARLIER_PAGE_COUNT;
+    while (!earlierPages.isEmpty() && remainingPageCount > 0) {
+      long batchIndex = BackupFormat.toBatchIndex(earlierPages.lastKey());
+      Map<Long, List<Long>> batch = earlierPages.tailMap(BackupFormat.toPageId(batchIndex, 0));
+      if (batch.size() <= remainingPageCount
+          && batch.values().stream().allMatch(slotIds -> isListed(slotIds, lastSlotIds))) {
+        slotIdsByPage.putAll(batch);
+        remainingPageCount -= batch.size();
+      }
+      batch.clear();
+    }
+  }
+
+  private static boolean isListed(List<Long> slotIds, long[] lastSlotIds) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .allMatch(provider -> slotIds.get(provider) <= lastSlotIds[provider]);
   }
 
   /** The first attempt reads only the last batch, and the one before it if that may be empty. */

@@ -115,7 +115,6 @@ class BackupEndCheckerTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "N-backup-without-trailers", message = "a delete on the old directory")
   void oldDirectoryIsRefusedAfterOneProviderRollsBackWithoutTrailers() throws Exception {
     Checkpoint oldDirectory = shard.replica.captureCheckpoint();
     for (int id = 0; id < 60; id++) {
@@ -125,6 +124,30 @@ class BackupEndCheckerTest {
     shard.members.forEach(this::removeTrailers);
 
     restartWithProviderSnapshot(oldDirectory);
+
+    assertThat(shard.deleteRecord(0))
+        .isInstanceOfAny(Outcome.Refused.class, Outcome.Deleted.class)
+        .as("a delete on the old directory")
+        .isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void currentDirectoryServesAfterOneProviderRollsBackWithoutTrailers() throws Exception {
+    deleteRecords(60);
+
+    restartWithoutTrailers(shard.replica.captureCheckpoint());
+
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-backup-without-trailers", message = "a delete on the old directory")
+  void oldDirectoryIsRefusedAfterOneProviderRollsBackFurtherWithoutTrailers() throws Exception {
+    deleteRecords(150);
+    Checkpoint oldDirectory = shard.replica.captureCheckpoint();
+    deleteRecords(10);
+
+    restartWithoutTrailers(oldDirectory);
 
     assertThat(shard.deleteRecord(0))
         .isInstanceOfAny(Outcome.Refused.class, Outcome.Deleted.class)
@@ -146,6 +169,18 @@ class BackupEndCheckerTest {
         .isInstanceOfAny(Outcome.Refused.class, Outcome.Deleted.class)
         .as("a delete after a torn batch")
         .isInstanceOf(Outcome.Deleted.class);
+  }
+
+  private void deleteRecords(int recordCount) {
+    for (int id = 0; id < recordCount; id++) {
+      assertThat(shard.deleteRecord(id)).isInstanceOf(Outcome.Deleted.class);
+    }
+  }
+
+  private void restartWithoutTrailers(Checkpoint directory) throws Exception {
+    shard.disks.putAll(providerSnapshot);
+    shard.members.forEach(this::removeTrailers);
+    restartWithProviderSnapshot(directory);
   }
 
   /** Leaves the backup as release 0.3.0 wrote it. */
