@@ -26,7 +26,7 @@ A child that has started, or that some gateway has opened with the lost gateway 
 
 ## Test
 
-`DrainAtSplitStartTest`.
+`DrainAtSplitStartTest`. Its `lostMemberOfAnInactiveChildWithoutALeaderCanBeDrained` shows the remaining case, and is expected to fail.
 
 ## Cost
 

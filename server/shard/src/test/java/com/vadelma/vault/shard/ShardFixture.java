@@ -301,7 +301,7 @@ public final class ShardFixture implements Scheduler {
     }
   }
 
-  private Response handleRequest(StorageMember node, Request request) {
+  public Response handleRequest(StorageMember node, Request request) {
     if (stoppedNodes.contains(node)) {
       return new Response.Unreachable("stopped");
     }

@@ -2,6 +2,7 @@ package com.vadelma.vault.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,31 @@ class VoteThresholdRuleTest {
   @Test
   void memberWhoseThresholdIsAboveEveryKnownLogRequiresAllGateways() {
     assertThat(findAwaitedPeers(createState(5, 11))).containsExactly("g3");
+  }
+
+  @Test
+  void fourOfFiveMembersWithALogSuffice() {
+    assertThat(findAwaitedPeersOfFive(false)).isEmpty();
+  }
+
+  /** Three members with a log are a majority, so plain Raft would elect a leader. */
+  @Test
+  @ExpectedFailure(issue = "N-five-replicas-wait", message = "the peers that g0 awaits")
+  void fourOfFiveMembersSufficeIfOneHasAnEmptyDisk() {
+    assertThat(findAwaitedPeersOfFive(true)).as("the peers that g0 awaits").isEmpty();
+  }
+
+  /** The members are g0 to g4, and g4 does not answer. */
+  private static Set<String> findAwaitedPeersOfFive(boolean hasEmptyDisk) {
+    List<String> members = List.of("g0", "g1", "g2", "g3", "g4");
+    MemberState intact =
+        MemberState.createWaiting(
+            1, TermIndex.valueOf(1, 10), members, List.of(), TermIndex.valueOf(1, 0));
+    MemberState fourthMember = hasEmptyDisk ? MemberState.EMPTY : intact;
+    return VoteThreshold.findAwaitedPeers(
+        "g0",
+        Map.of("g0", intact, "g1", intact, "g2", intact, "g3", fourthMember),
+        Set.copyOf(members));
   }
 
   private static Set<String> findAwaitedPeers(MemberState thirdMember) {

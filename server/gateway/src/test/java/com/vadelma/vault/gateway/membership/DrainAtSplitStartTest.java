@@ -9,6 +9,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
 import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.SplitStatus;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +85,17 @@ class DrainAtSplitStartTest {
   void childThatHasTheGatewayAsAMemberBlocksTheDrain() {
     setChildGroup("g1", -1, List.of("g1", "g2", "g3"));
     assertDrainIsBlocked();
+  }
+
+  /** The child can elect no leader without g3, so the drain waits for an override. */
+  @Test
+  @ExpectedFailure(issue = "N-gateway-lost-at-split-start", message = "the step that drains g3")
+  void lostMemberOfAnInactiveChildWithoutALeaderCanBeDrained() {
+    setChildGroup("g1", -1, List.of("g1", "g2", "g3"));
+
+    assertThat(MembershipChange.planDemotion(cluster.createReport()))
+        .as("the step that drains g3")
+        .isPresent();
   }
 
   @Test
