@@ -102,14 +102,14 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
             streamId, Http2Error.PROTOCOL_ERROR, ":method or :path is missing");
       }
       long contentLength = endOfStream ? 0 : headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1);
-      stream =
-          new StreamResponder(
-              streamId,
-              new RequestHead(
-                  headers.method().toString(),
-                  headers.path().toString(),
-                  contentLength,
-                  headers.iterator()));
+      var head =
+          new RequestHead(
+              headers.method().toString(),
+              headers.path().toString(),
+              contentLength,
+              headers.iterator());
+      head.isHttp2 = true;
+      stream = new StreamResponder(streamId, head);
       streams.put(streamId, stream);
       idleSeconds = 0;
       if (stream.exchange.isAnonymous()) {

@@ -122,10 +122,24 @@ class RecordCall extends ApiCall {
     }
     if (action == Action.STORE) {
       mediaType = ContentTypes.parseHeader(head.contentType);
+      checkBodyEndIsProvable();
     }
     shard = context.getRouter().selectShard(tag);
     if (!context.getOverloadControl().admitsBody(shard, head.contentLength)) {
       throw new ProblemException(Problem.OVERLOADED);
+    }
+  }
+
+  /** HAProxy 2.6 sends END_STREAM when its client aborts a chunked upload. */
+  private void checkBodyEndIsProvable() {
+    if (head.isHttp2
+        && head.isProxied
+        && head.contentLength < 0
+        && BodyDigests.parseHeaders(head.checkedHeaders) == null) {
+      throw new ProblemException(
+          Problem.MALFORMED_REQUEST,
+          "A store that a proxy forwards over HTTP/2 needs Content-Length or Content-Digest,"
+              + " because the proxy may mark an aborted upload as complete.");
     }
   }
 

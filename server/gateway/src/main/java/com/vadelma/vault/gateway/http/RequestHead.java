@@ -47,6 +47,8 @@ final class RequestHead {
   /** Whether a header names a proxy, or the request uses HTTP/1.0, as nginx does by default. */
   boolean isProxied;
 
+  boolean isHttp2;
+
   private final boolean hasRepeatableMethod;
 
   /** The length of the target and of all header values. */
