@@ -1,13 +1,16 @@
 package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.documents.BundleFiles;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.documents.RecoveredKeyMarker;
 import com.vadelma.vault.testing.ExpectedFailure;
@@ -90,20 +93,69 @@ class LateGatewayTest extends FakeClusterTestBase {
   }
 
   @Test
+  void versionThatWasDamagedWithoutAChecksumPreventsTheStart() throws IOException {
+    String token = revokeTokenWithoutLastGateway("outdated");
+    Path file = cluster.getConfig(2).credentialsFile();
+    raiseVersionWithoutChecksum(file);
+
+    // The second start shows that the first one has not added a checksum.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> cluster.startGateway(2))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining("credentials.json.ballot has the same content with version");
+    }
+    assertThatThrownBy(new BundleFiles(cluster.getConfig(2))::checkDocuments)
+        .isInstanceOf(ConfigException.class);
+
+    Files.write(file, Files.readAllBytes(cluster.getConfig(0).credentialsFile()));
+    assertTokenIsRevokedAfterStart(token);
+  }
+
+  /** A recovery of release 0.3.0 updates the file of an old bundle, and leaves its ballot file. */
+  @Test
+  void fileWithoutAChecksumThatIsNewerThanItsBallotFileIsAccepted() throws IOException {
+    String token = revokeTokenWithoutLastGateway("recovered");
+    Path file = cluster.getConfig(2).credentialsFile();
+    Files.writeString(file, readInOldFormat(cluster.getConfig(0).credentialsFile()).toString());
+
+    assertTokenIsRevokedAfterStart(token);
+  }
+
+  @Test
   @ExpectedFailure(
       issue = "N-document-damaged-before-upgrade",
       message = "a revoked token's status")
-  void versionThatWasDamagedWithoutAChecksumIsNoChange() throws IOException {
-    String token = issueToken("{'name': 'outdated', 'rights': ['READ']}");
-    cluster.stopGateway(2);
-    var revocation = cluster.createRequest(0, "/v1/admin/credentials/outdated").DELETE();
-    assertThat(cluster.send(revocation).statusCode()).isEqualTo(204);
+  void versionThatWasDamagedWithoutAChecksumOrABallotFileIsNoChange() throws IOException {
+    String token = revokeTokenWithoutLastGateway("no-ballot");
     Path file = cluster.getConfig(2).credentialsFile();
-    ObjectNode oldFormat = Json.readFile(file, ObjectNode.class).put("format_version", 1);
-    oldFormat.remove(List.of("cluster_id", "sha256"));
+    raiseVersionWithoutChecksum(file);
+    Files.delete(Path.of(file + GatewayConfig.BALLOT_SUFFIX));
+
+    assertTokenIsRevokedAfterStart(token);
+  }
+
+  /** Issues a token, stops g2, and revokes the token. Returns the token. */
+  private String revokeTokenWithoutLastGateway(String name) throws IOException {
+    String token = issueToken("{'name': '" + name + "', 'rights': ['READ']}");
+    cluster.stopGateway(2);
+    var revocation = cluster.createRequest(0, "/v1/admin/credentials/" + name).DELETE();
+    assertThat(cluster.send(revocation).statusCode()).isEqualTo(204);
+    return token;
+  }
+
+  private static ObjectNode readInOldFormat(Path file) {
+    return Json.readFile(file, ObjectNode.class)
+        .put("format_version", 1)
+        .remove(List.of("cluster_id", "sha256"));
+  }
+
+  private static void raiseVersionWithoutChecksum(Path file) throws IOException {
+    ObjectNode oldFormat = readInOldFormat(file);
     Files.writeString(
         file, oldFormat.put("version", oldFormat.get("version").asLong() + 4).toString());
+  }
 
+  private void assertTokenIsRevokedAfterStart(String token) throws IOException {
     cluster.startGateway(2);
     cluster.waitUntilReady();
 

@@ -21,6 +21,7 @@ public record BundleFiles(GatewayConfig config) {
   /** Throws ConfigException if a JSON document or its ballot is damaged or of another cluster. */
   public void checkDocuments() {
     listJsonFiles().forEach(file -> ChecksummedFiles.checkClusterId(file, config.clusterId()));
+    LegacyVersionCheck.checkVersions(config);
   }
 
   /** Throws ConfigException if the bundle has the fingerprint of another keyring. */
@@ -51,6 +52,7 @@ public record BundleFiles(GatewayConfig config) {
 
   /** Like {@link #checkDocuments}, and adds the cluster id and checksum where they are missing. */
   void upgradeDocuments() {
+    checkDocuments();
     for (Path file : listJsonFiles()) {
       try {
         if (!ChecksummedFiles.checkClusterId(file, config.clusterId())) {
