@@ -64,32 +64,42 @@ final class RestoreCommand implements Callable<Integer> {
               : "plan: " + counts);
       restorer.listEarlierAuditGaps().forEach(gap -> System.err.println("warning: " + gap));
       restorer.getAuditGaps().forEach(gap -> System.err.println("audit gap: " + gap));
+      boolean hasUnrestorableRecords = counts.containsKey(RestoreStep.Action.UNRESTORABLE);
       if (apply) {
-        applySteps(restorer, steps);
+        hasUnrestorableRecords |= applySteps(restorer, steps) > 0;
       } else {
         System.err.println("nothing is changed; add --apply to execute the plan");
       }
       boolean hasGaps = !acceptAuditGaps && !restorer.getAuditGaps().isEmpty();
-      return hasGaps || counts.containsKey(RestoreStep.Action.UNRESTORABLE)
-          ? ExitCode.FAILURE
-          : ExitCode.OK;
+      return hasGaps || hasUnrestorableRecords ? ExitCode.FAILURE : ExitCode.OK;
     }
   }
 
-  private void applySteps(Restorer restorer, List<RestoreStep> steps) throws IOException {
+  /** Returns the number of records that have become unrestorable since the plan. */
+  private int applySteps(Restorer restorer, List<RestoreStep> steps) throws IOException {
     if (!acceptAuditGaps && !restorer.getAuditGaps().isEmpty()) {
       throw new ConfigException(
           "nothing is changed, because an edit or erasure within an audit gap would be reverted;"
               + " restore the missing logs, or check the plan and add --accept-audit-gaps");
     }
     List<RestoreStep> skippedSteps = restorer.applySteps(steps);
+    int unrestorableCount = 0;
     for (RestoreStep step : skippedSteps) {
-      StandardStreams.printJsonLine(
-          new RestoreStep(
-              RestoreStep.Action.KEEP, step.id(), step.etag(), "it changed after the plan"));
+      if (step.action() == RestoreStep.Action.UNRESTORABLE) {
+        unrestorableCount++;
+        StandardStreams.printJsonLine(step);
+      } else {
+        StandardStreams.printJsonLine(
+            new RestoreStep(
+                RestoreStep.Action.KEEP, step.id(), step.etag(), "it changed after the plan"));
+      }
     }
     System.err.println(
         "the plan is applied; records that changed meanwhile and were kept: "
-            + skippedSteps.size());
+            + (skippedSteps.size() - unrestorableCount));
+    if (unrestorableCount > 0) {
+      System.err.println("records that have become unrestorable: " + unrestorableCount);
+    }
+    return unrestorableCount;
   }
 }

@@ -226,8 +226,7 @@ class CredentialIssueTest {
     return request;
   }
 
-  private static HttpsServer startServer(TestCluster cluster, HttpHandler handler)
-      throws Exception {
+  static HttpsServer startServer(TestCluster cluster, HttpHandler handler) throws Exception {
     NodeTls tls = NodeTls.load(cluster.nodes.getClusterFile().resolveSibling("bundles/g0/tls"));
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(new KeyManager[] {tls.getKeyManager()}, null, null);

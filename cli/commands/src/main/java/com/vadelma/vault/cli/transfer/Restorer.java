@@ -277,7 +277,8 @@ public final class Restorer {
   }
 
   /**
-   * Executes {@code steps}, and returns those that were skipped because their record has changed.
+   * Executes {@code steps}, and returns those that were skipped because their record has changed. A
+   * record that has become unrestorable has a new step with that action instead.
    */
   public List<RestoreStep> applySteps(List<RestoreStep> steps) throws IOException {
     try {
@@ -307,9 +308,7 @@ public final class Restorer {
       if (!acceptedGaps.containsAll(auditGaps)) {
         throw new IOException("the audit log has new gaps: " + auditGaps);
       }
-      if (newSteps.stream().anyMatch(step -> step.action() == RestoreStep.Action.UNRESTORABLE)) {
-        throw new IOException("a record has become unrestorable since the plan");
-      }
+      replaceUnrestorableSteps(skippedSteps, newSteps);
       List<RestoreStep> recreations = newSteps.stream().filter(Restorer::isRecreation).toList();
       refusedSteps = writeRecords(recreations);
       recreations.forEach(skippedSteps::remove);
@@ -321,6 +320,16 @@ public final class Restorer {
     }
     throw new IOException(
         "the stores of " + refusedSteps.size() + " absent records keep failing their condition");
+  }
+
+  private static void replaceUnrestorableSteps(
+      Set<RestoreStep> skippedSteps, List<RestoreStep> newSteps) {
+    Map<String, RestoreStep> unrestorableSteps =
+        newSteps.stream()
+            .filter(step -> step.action() == RestoreStep.Action.UNRESTORABLE)
+            .collect(Collectors.toMap(RestoreStep::id, step -> step));
+    skippedSteps.removeIf(step -> unrestorableSteps.containsKey(step.id()));
+    skippedSteps.addAll(unrestorableSteps.values());
   }
 
   /** Returns the steps whose condition failed. */
