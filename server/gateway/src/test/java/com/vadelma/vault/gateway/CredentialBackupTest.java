@@ -10,7 +10,10 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -75,6 +78,34 @@ class CredentialBackupTest extends FakeClusterTestBase {
 
       isReachable.set(true);
       assertThat(AdminReset.requestReset(config, "operator").isConfirmed()).isTrue();
+    }
+  }
+
+  @Test
+  void adminResetThatReplacesARunningOneIsApplied() throws Exception {
+    var config = cluster.getConfig(0);
+    Path file = Files.createDirectories(config.dataDirectory()).resolve("admin-reset.json");
+    var document = cluster.getFrontEnd(0).getDocuments().getCredentials();
+    var firstCommit = new CompletableFuture<Void>();
+    var release = new CompletableFuture<Void>();
+    document.addListener(
+        value -> {
+          if (value.credentials().stream().anyMatch(each -> each.name().equals("first"))) {
+            firstCommit.complete(null);
+            release.join();
+          }
+        });
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+        var _ = new AdminReset(config, document, cluster.getFrontEnd(0).getAuditLog())) {
+      var _ = executor.submit(() -> AdminReset.requestReset(config, "first"));
+      firstCommit.get(20, TimeUnit.SECONDS);
+      var second = executor.submit(() -> AdminReset.requestReset(config, "second"));
+      FakeCluster.waitUntil(() -> Files.readString(file).contains("second"));
+      release.complete(null);
+
+      assertThat(second.get().isConfirmed()).isTrue();
+    } finally {
+      release.complete(null);
     }
   }
 

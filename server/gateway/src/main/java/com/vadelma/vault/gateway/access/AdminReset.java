@@ -103,8 +103,12 @@ public final class AdminReset implements AutoCloseable {
       try {
         Thread.sleep(POLL_INTERVAL);
         if (Files.exists(file) && auditLog.isAvailable()) {
-          applyRequest(Json.readFile(file, Request.class));
-          Files.deleteIfExists(file);
+          Request request = Json.readFile(file, Request.class);
+          applyRequest(request);
+          // Another command may have replaced the request meanwhile.
+          if (Files.exists(file) && request.equals(Json.readFile(file, Request.class))) {
+            Files.deleteIfExists(file);
+          }
         }
       } catch (InterruptedException e) {
         return;
