@@ -37,3 +37,6 @@ change for longer. The test delays its commit by 11 s, and fails without that.
 
 A promise or a pull has a small request and a large reply. `CallTimeout` therefore also adds 4 s for each MB of large replies that arrive on the call's link,
 up to 32 MiB. `SlowLinkTest` loses a vote without that. A relay passes a reply on only when it has all of it, so its own slow link still has 10 s.
+
+`SlowLinkTest.largeVoteOverTheSlowLinkOfARelayIsCounted` shows that (N-slow-relay-link), and is expected to fail. It needs a relay that does not vote:
+otherwise the relay's own vote extends the timeout, and a vote of 3.7 MB at 300 kB/s was counted. A fix needs the relay to report its progress.

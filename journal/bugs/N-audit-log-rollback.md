@@ -43,4 +43,10 @@ A starting gateway makes one more call to each gateway, and serves up to 50 ms l
 ## Attempts that failed
 
 Reporting every pause between a stop and a start was ruled out on paper: each rolling restart would be a gap.
-A backup of the starts at the providers would close the open part. It was not built.
+
+A prototype kept the starts in a `DocumentBackup`, on providers in memory. Each start read the set, added itself and wrote the next version. It found a lost run when gateways started one after another.
+When two started at once, all four providers acknowledged both writes and kept only the first, because a copy of the same version counts as current. Gateways start together after a rollback of all.
+A copy for each gateway avoids that, but nobody would replace a removed gateway's copy, which then keeps a PostgreSQL partition from being erased.
+
+A fix is possible: make the starts a replicated document, and serve only after its backup was read and written. That adds a round of Paxos and of provider writes to every start,
+needs a rule for gateways of 0.3.0, and puts a document at the providers of every cluster. It was not built, because the time left did not allow the fault and leakage suites to check it.

@@ -28,3 +28,8 @@ None.
 
 The three markers that 0.3.0 drops were ruled out on paper. Readers that parse each line as JSON, such as Python's `json.loads`, fail on a byte order mark or a blank line.
 A CR at the end of the first line makes an export that is cut after that line equal to a complete one, and any file with mixed line endings look truncated.
+
+A program then tried all 24,336 pairs of a prefix and a suffix of up to three spaces, tabs, CRs, LFs and byte order marks. The `LineReader` of release 0.3.0
+returned the exact record for 1,225 of them. Python's `json.loads` accepted every line of only two: the bare record with LF, and with CRLF.
+Both are complete files of one record, so neither can mark an export that is cut after its first line. Longer markers add nothing, since 0.3.0 keeps all other bytes of a line.
+A fix must therefore break other readers, or accept a truncated export. Both are worse than the white space.

@@ -21,7 +21,8 @@ It now counts only started shards. A started child without a leader still counts
 
 ## Test
 
-`RouterStatusTest` and `UnavailableShardsMetricTest`.
+`RouterStatusTest` and `UnavailableShardsMetricTest`. Its `startedChildWithoutALeaderOrRecordsDoesNotCount` shows the started child (N-inactive-child-metric), and is expected to fail.
+A fix must tell every gateway when the parent stops serving the child's records. The other test of that class then needs such a parent.
 
 ## Cost
 

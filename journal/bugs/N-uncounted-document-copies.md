@@ -21,6 +21,9 @@ The same check makes the gateways replace that copy within 2 s instead of a minu
 
 `DocumentBackupTest`, `DocumentCopyCheckTest` and `MissingDocumentCopyTest`.
 
+`DocumentBackupTest.nodeWhoseCopyIsUnreadableLacksItsCopy` shows the unreadable copy (N-unreadable-document-copy), and is expected to fail.
+A fix must read every copy for each report, which is up to twelve copies of the largest credentials.
+
 ## Cost
 
 Up to three listings at each of twelve nodes for each report. A copy is read only if its node lists none that the gateway has verified as current.

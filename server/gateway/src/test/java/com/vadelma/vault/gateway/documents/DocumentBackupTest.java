@@ -16,6 +16,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.shard.MemoryProviders;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -172,6 +173,18 @@ class DocumentBackupTest {
     writeCopyToFirstNode(createCredentials(2, 1));
 
     assertThat(backup.listNodesWithoutCopy(MEMBERSHIP)).containsExactly("n0");
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-unreadable-document-copy", message = "the nodes without a copy")
+  void nodeWhoseCopyIsUnreadableLacksItsCopy() {
+    backup.writeValue(createCredentials(2, 1), MEMBERSHIP, 0);
+
+    responseEditor = (node, response) -> node.provider() == 0 ? forgeShares(response) : response;
+
+    assertThat(backup.listNodesWithoutCopy(MEMBERSHIP))
+        .as("the nodes without a copy")
+        .containsExactly("n0");
   }
 
   private void assertCheckOnlyListsExtents() {
