@@ -11,6 +11,7 @@ import com.vadelma.vault.gateway.routing.ShardMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -182,7 +183,22 @@ record SpaceCheck(ClusterReport report) {
   }
 
   private long getUsedBytes(StorageMember node) {
-    return findNativeReport(node).map(NodeReport::usedBytes).orElse(0L);
+    return findNativeReport(node)
+        .map(each -> Objects.requireNonNullElseGet(each.usedBytes(), () -> estimateUsedBytes(each)))
+        .orElse(0L);
+  }
+
+  /** Assumes that an unreachable node's extents have the mean size of its provider's others. */
+  private long estimateUsedBytes(NodeReport unreachable) {
+    double usedBytes = 0;
+    long extentCount = 0;
+    for (NodeReport node : report.nodes()) {
+      if (node.provider() == unreachable.provider() && node.usedBytes() != null) {
+        usedBytes += node.usedBytes();
+        extentCount += node.extentCount();
+      }
+    }
+    return extentCount == 0 ? 0 : (long) (usedBytes * unreachable.extentCount() / extentCount);
   }
 
   private Optional<Long> findCapacityBytes(StorageMember node) {

@@ -9,6 +9,7 @@ import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.routing.ShardMap;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +60,18 @@ class SpaceCheckTest {
 
     setNodes(3, 9, 0, 30);
     assertThat(listDrainObstacles(3)).isEmpty();
+  }
+
+  /** The other nodes copy the unreachable node's 60 MiB too. */
+  @ParameterizedTest
+  @CsvSource({"29, 1", "30, 0"})
+  void unreachableNodeCountsByItsExtents(long capacityMib, int obstacleCount) {
+    setNodes(3, 9, 0, capacityMib);
+    nodeReports.put(
+        "p0-n0",
+        new NodeReport("p0-n0", null, 0, false, false, false, false, false, 1, null, null, null));
+
+    assertThat(listDrainObstacles(3)).hasSize(obstacleCount);
   }
 
   @Test
@@ -139,18 +152,27 @@ class SpaceCheckTest {
 
   /** The shares take 60 MiB, half of them move, and each needs three times its bytes. */
   @ParameterizedTest
-  @CsvSource({"269, 1", "271, 0", ", 0"})
+  @CsvSource({"269, 1", "271, 0"})
   void splitNeedsSpaceAtAPostgresqlMember(Long capacityMib, int obstacleCount) {
+    assertThat(listPostgresqlSplitObstacles(capacityMib)).hasSize(obstacleCount);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-split-unknown-space", message = "without capacity_mib")
+  void splitIsRefusedWhileThePostgresqlMembersSpaceIsUnknown() {
+    assertThat(listPostgresqlSplitObstacles(null))
+        .as("obstacles without capacity_mib")
+        .isNotEmpty();
+  }
+
+  private List<String> listPostgresqlSplitObstacles(Long capacityMib) {
     cluster.nodes.removeIf(node -> node.provider() == 0);
     cluster.nodes.add(
         new StorageMember(
             99, "p0-pg", 0, "host", Membership.StorageKind.POSTGRESQL, "pg", "pg", 5432, false));
     var settings = new PostgresqlConnection("url", "user", "password", capacityMib, null);
-
-    assertThat(
-            new SpaceCheck(createReport())
-                .listSplitObstacles(ShardMap.createInitial(1).planSplit(2), _ -> settings))
-        .hasSize(obstacleCount);
+    return new SpaceCheck(createReport())
+        .listSplitObstacles(ShardMap.createInitial(1).planSplit(2), _ -> settings);
   }
 
   @Test
@@ -187,7 +209,7 @@ class SpaceCheckTest {
             false,
             false,
             false,
-            1,
+            Long.signum(usedMib),
             null,
             usedMib << 20,
             (capacityMib - usedMib) << 20));

@@ -1,0 +1,29 @@
+# A split does not check a PostgreSQL member without `capacity_mib` (open)
+
+## Found by
+
+A model that fixed [N-split-postgresql-space](N-split-postgresql-space.md). It was reproduced in a test.
+
+## Symptom
+
+A split, which cannot be cancelled, is accepted although nothing shows that the server has space for a second copy of the moving records.
+
+## Cause
+
+SQL does not tell the gateways' role a server's free space, so `SpaceCheck` has only the configured capacity.
+
+## Fix
+
+None. Refusing every such split would also stop those that fit.
+
+## Test
+
+`SpaceCheckTest.splitIsRefusedWhileThePostgresqlMembersSpaceIsUnknown` is expected to fail.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None was built.
