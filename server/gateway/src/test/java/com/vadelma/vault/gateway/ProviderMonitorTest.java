@@ -148,6 +148,22 @@ class ProviderMonitorTest implements Scheduler {
     assertPathIsUnwritable(64);
   }
 
+  /** A leader that cannot write hands over only to a gateway that reports the provider writable. */
+  @Test
+  @ExpectedFailure(issue = "N-slow-write-fault-handover", message = "access after 3 s")
+  void successorProvesItsWriteAccessWithinTheHandoverTime() {
+    monitor.close();
+    var prober = new WriteProber(this, this::answerProbe, () -> membership, 512, () -> Set.of(2));
+    prober.scheduleRound();
+
+    // Each tick runs one round, which follows a delay of 1 s.
+    runTicks(3);
+
+    assertThat(prober.getAccess())
+        .as("access after 3 s")
+        .isEqualTo(new WriteAccess(Set.of(), Set.of(2)));
+  }
+
   private void assertPathIsUnwritable(int maxShareCount) {
     monitor.close();
     var prober =
