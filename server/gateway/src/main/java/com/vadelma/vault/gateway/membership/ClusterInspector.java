@@ -34,6 +34,7 @@ final class ClusterInspector {
   private final ErasureTracker erasureTracker;
   private volatile @Nullable ClusterReport lastReport;
   private volatile Optional<ErasureTracker.Observation> lastObservation = Optional.empty();
+  private volatile List<Integer> lastRetainingShards = List.of();
   private final Map<String, String> expiriesByNode = new ConcurrentHashMap<>();
 
   // The last result of inspectCluster, and when that inspection started.
@@ -100,7 +101,8 @@ final class ClusterInspector {
    * lock, so that no report waits for a listing.
    */
   void advanceErasureTime() {
-    lastObservation.ifPresentOrElse(erasureTracker::addObservation, erasureTracker::onOutage);
+    lastObservation.ifPresentOrElse(
+        erasureTracker::addObservation, () -> erasureTracker.onOutage(lastRetainingShards));
   }
 
   /**
@@ -184,8 +186,9 @@ final class ClusterInspector {
     snapshot.addInactiveChildren(inactiveChildren.join());
     Instant end = Instant.now();
     // During a split, a deleted record may still have a live copy in another shard.
-    lastObservation =
-        snapshot.createObservation(start).filter(_ -> shardCount == map.settledShardCount());
+    boolean isSettled = shardCount == map.settledShardCount();
+    lastObservation = snapshot.createObservation(start).filter(_ -> isSettled);
+    lastRetainingShards = isSettled ? snapshot.listShardsWithMovedRecords() : List.of();
     erasureTracker.describeLateErasure(end).ifPresent(snapshot::addWarning);
     return snapshot.createReport(end, erasureTracker.getErasedBefore(), splitSteps);
   }

@@ -137,6 +137,16 @@ final class ClusterSnapshot {
                 start.toEpochMilli(), ranges, backupPositions, membership.nodes()));
   }
 
+  /** Returns the serving shards that have not proven that they dropped all moved records. */
+  List<Integer> listShardsWithMovedRecords() {
+    return streamLeaders()
+        .filter(leader -> leader.status().servesFetches())
+        .filter(leader -> leader.status().backupPosition() != null)
+        .filter(leader -> leader.shard().extentRange() == null)
+        .map(leader -> leader.shard().shard())
+        .toList();
+  }
+
   private Optional<Leader> findLeader(int shard) {
     return statuses.values().stream()
         .flatMap(gateway -> findLeadership(gateway, shard).stream())

@@ -38,8 +38,9 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>every shard has released all extents with lower numbers;
  *   <li>every PostgreSQL server has truncated the partitions that had rows at the sample;
- *   <li>every node lists none of those extents and no backup up to that position, and then, without
- *       a restart, has overwritten all dead bytes that it had after that listing.
+ *   <li>every member lists none of those extents and no backup up to that position;
+ *   <li>every node then, without a restart, has overwritten all dead bytes that it had after that
+ *       listing.
  * </ol>
  */
 final class ErasureTracker {
@@ -82,7 +83,7 @@ final class ErasureTracker {
   private record Content(int formatVersion, long erasedBeforeMillis, List<Sample> samples) {}
 
   /**
-   * A sample that only the nodes have yet to confirm.
+   * A sample whose extents are released and whose partitions are truncated.
    *
    * @param tokensAfterDeletion by the name of each node that lists none of the sample's extents
    */
@@ -132,9 +133,17 @@ final class ErasureTracker {
         : Optional.empty();
   }
 
-  /** Records that an inspection gave no {@link Observation}. */
-  void onOutage() {
-    obstacle = "a shard is out of service, being split or not upgraded";
+  /**
+   * Records that an inspection gave no {@link Observation}.
+   *
+   * @param retainingShards the parents of finished splits that may still hold moved records
+   */
+  void onOutage(List<Integer> retainingShards) {
+    obstacle =
+        retainingShards.isEmpty()
+            ? "a shard is out of service, being split or not upgraded"
+            : "shards %s may retain records that a finished split moved; check their quarantined pages, and that their children serve"
+                .formatted(retainingShards);
   }
 
   /** Blocks while it queries the storage members. */
@@ -221,9 +230,7 @@ final class ErasureTracker {
     }
     var pendingNames = new ArrayList<String>();
     for (StorageMember node : observation.nodes()) {
-      if (node.kind() == StorageKind.NATIVE
-          && !confirmErasure(
-              candidate, node, Objects.requireNonNull(tokensByNode.get(node.name())))) {
+      if (!confirmErasure(candidate, node, Objects.requireNonNull(tokensByNode.get(node.name())))) {
         pendingNames.add(node.name());
       }
     }
@@ -244,11 +251,17 @@ final class ErasureTracker {
     if (baseline != null && baseline.state().incarnation() == incarnation) {
       return !containsAnyToken(tokens, baseline.labels());
     }
-    if (probe.hasDeletedExtents(
-        node,
-        incarnation,
-        pending.sample().nextExtentNumbers(),
-        pending.sample().backupPositions())) {
+    boolean hasDeletedExtents =
+        probe.hasDeletedExtents(
+            node,
+            incarnation,
+            pending.sample().nextExtentNumbers(),
+            pending.sample().backupPositions());
+    if (node.kind() == StorageKind.POSTGRESQL) {
+      // Its partitions are truncated, but the load of a dump can bring an extent back.
+      return hasDeletedExtents;
+    }
+    if (hasDeletedExtents) {
       // Fetches again, because a deletion may have arrived between the two requests.
       probe
           .fetchTokens(node)

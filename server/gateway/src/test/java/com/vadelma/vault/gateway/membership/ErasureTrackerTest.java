@@ -103,7 +103,6 @@ class ErasureTrackerTest {
 
   /** A data-only load of an old dump brings back an extent after its partition's truncation. */
   @Test
-  @ExpectedFailure(issue = "N-reloaded-shares", message = "erasure time after the load")
   void timeDoesNotPassAnExtentThatADatabaseListsAgain() {
     members = MEMBERS.subList(1, 2);
     listedProvider = 1;
@@ -112,6 +111,36 @@ class ErasureTrackerTest {
     observeHourly(2);
 
     assertThat(tracker.getErasedBefore()).as("erasure time after the load").isNull();
+  }
+
+  /** The leader deletes the loaded rows, which stay in the file of their partition. */
+  @Test
+  @ExpectedFailure(issue = "N-reloaded-shares", message = "erasure time before the truncation")
+  void timeWaitsForTheTruncationOfAnExtentThatADatabaseListedAgain() {
+    members = MEMBERS.subList(1, 2);
+    listedProvider = 1;
+    listedNumber = 99;
+    observeHourly(1);
+
+    listedNumber = 100;
+    observeHourly(2);
+
+    assertThat(tracker.getErasedBefore()).as("erasure time before the truncation").isNull();
+  }
+
+  @Test
+  void warningNamesTheParentThatRetainsAMovedRecord() {
+    var cluster = new TestCluster();
+    now = now.plus(Duration.ofDays(2));
+    tracker.onOutage(cluster.createSnapshot().listShardsWithMovedRecords());
+    assertThat(tracker.describeLateErasure(now).orElseThrow()).contains("not upgraded");
+
+    cluster.backupPosition = 1L;
+    tracker.onOutage(cluster.createSnapshot().listShardsWithMovedRecords());
+
+    assertThat(tracker.describeLateErasure(now).orElseThrow())
+        .contains("shards [0] may retain", "quarantined pages")
+        .doesNotContain("not upgraded");
   }
 
   @Test

@@ -45,6 +45,7 @@ final class TestCluster {
   List<String> nonVotingGateways = List.of();
   List<String> nodesWithoutCopy = List.of();
   double minSpareRatio;
+  Long backupPosition;
   List<String> raftMembers = List.of("g0", "g1", "g2");
   long followerCommitIndex = 10_000;
   long leaderMembershipVersion = 1;
@@ -100,6 +101,10 @@ final class TestCluster {
   }
 
   ClusterReport createReport() {
+    return createSnapshot().createReport(now, null, List.of());
+  }
+
+  ClusterSnapshot createSnapshot() {
     var statuses = new HashMap<String, GatewayStatus>();
     gateways.forEach(gateway -> statuses.put(gateway.name(), createStatus(gateway.name())));
     var probes = new HashMap<String, NodeProbe.Result>();
@@ -123,7 +128,7 @@ final class TestCluster {
         new ClusterSnapshot(getMembership(), childGroups.isEmpty() ? 1 : 2, 3, statuses, probes);
     snapshot.addInactiveChildren(inactiveChildren);
     snapshot.addNodesWithoutCopy(nodesWithoutCopy);
-    return snapshot.createReport(now, null, List.of());
+    return snapshot;
   }
 
   private long getSpareBytes(String name) {
@@ -155,7 +160,7 @@ final class TestCluster {
             views,
             writeFaults,
             minSpareRatio,
-            null);
+            backupPosition);
     long index = isLeader ? 10_000 : followerCommitIndex;
     Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
     return new GatewayStatus(
