@@ -23,10 +23,7 @@ warns of an erasure that is unconfirmed past the deadline, with its cause. `Clea
 Twins: a lost or delayed `Delete`, a partition that shares without counts pin, `VACUUM FULL`, and a drained node that is down.
 A time that release 0.3.0 saved is discarded.
 
-The time covers data and log extents at current members. It also [waits for the directory's backups](N-erasure-time-ignores-backups.md), but not for removed members. A removed
-member's certificate is revoked and its machine may be dead, so it can confirm nothing. Waiting for it would stop the time for good, and
-refusing the removal would prevent the replacement of a dead node. `timeDoesNotPassSharesThatARemovedNodeHasNotErased` is an expected failure
-(N-removed-member-erasure). Such a node has one share of a page, which is useless once another provider has erased its own.
+The time covers data and log extents at current members. It also [waits for the directory's backups](N-erasure-time-ignores-backups.md), but [not for removed members](N-removed-member-erasure.md).
 
 ## Test
 

@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "membership",
@@ -49,7 +51,17 @@ final class MembershipCommand {
         "Exit code: 0 when all data has moved, 7 while it still moves, 5 if the change is refused,",
         "6 if the command stopped after a part of it."
       })
-  int applyTopology(@Mixin DirectoryOption directory, @Mixin WaitOption waitOption)
+  int applyTopology(
+      @Mixin DirectoryOption directory,
+      @Mixin WaitOption waitOption,
+      @Option(
+              names = "--erased",
+              paramLabel = "NAME",
+              split = ",",
+              description =
+                  "Confirm that the disks of this drained storage member are erased or destroyed."
+                      + " Its removal needs that.")
+          @Nullable List<String> erasedNames)
       throws IOException, InterruptedException {
     Deployment deployment = directory.openDeployment();
     Membership target = deployment.writeBundles();
@@ -67,12 +79,33 @@ final class MembershipCommand {
       }
       if (MembershipChange.planStep(current, target).isPresent()) {
         checkTarget(observer, target, waitOption.getTimeout());
+        // Follows the check, so that no operator is told to erase a member that is not drained.
+        List<String> unerased =
+            listUnerasedNames(new MembershipChange(current, target), erasedNames);
+        if (!unerased.isEmpty()) {
+          System.err.printf(
+              "vadelma: The change is refused: the disks of %s may still hold shares of deleted"
+                  + " records, which erased_before does not cover after a removal. Once 'vadelma"
+                  + " status' shows a member as drained, stop it and have its disks erased. Then"
+                  + " repeat with --erased %s.%n",
+              String.join(", ", unerased), String.join(",", unerased));
+          return ExitCode.REFUSED;
+        }
       } else {
         // Changes nothing, and fails while an earlier run's last step has no backup.
         putMembership(observer, current, waitOption.getTimeout());
       }
       return applySteps(deployment, observer, current, target, waitOption.getTimeout());
     }
+  }
+
+  /** Returns the storage members that {@code change} removes and {@code erasedNames} lacks. */
+  private static List<String> listUnerasedNames(
+      MembershipChange change, @Nullable List<String> erasedNames) {
+    return change.listRemovedNodes().stream()
+        .map(StorageMember::name)
+        .filter(name -> erasedNames == null || !erasedNames.contains(name))
+        .toList();
   }
 
   /** Has a gateway check all steps to {@code target}, with the state and space of every member. */

@@ -43,13 +43,28 @@ class MembershipTest {
           .contains("p0-n3 does not answer");
       topology.startNewMembers("p0-n3");
       topology.drainMembers("p0-n0");
-      topology.removeMembers("p0-n0");
+      topology.waitUntilSafeToStop("p0-n0");
+      cluster.nodes.stopNode("p0-n0");
+      topology.deleteEntries("p0-n0");
+      assertRemovalAwaitsErasure("p0-n0");
+      topology.removeEntries("p0-n0");
     }
     // The new node alone must hold every share.
     cluster.nodes.killNodes(List.of("p0-n1", "p0-n2"));
     cluster.assertRecords(RECORDS);
     cluster.restoreNodes();
     waitUntilHealthy();
+  }
+
+  private static void assertRemovalAwaitsErasure(String name) throws IOException {
+    assertThat(
+            cluster
+                .runCliInDirectory(
+                    "membership", "apply", "--wait", TopologyEditor.WAIT_SECONDS, "--erased=p0-n1")
+                .assertExitCode(5)
+                .errorText())
+        .contains("--erased " + name);
+    assertThat(waitUntilHealthy().membership().findNode(name)).isPresent();
   }
 
   @Test

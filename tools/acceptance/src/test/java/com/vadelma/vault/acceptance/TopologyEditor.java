@@ -108,11 +108,19 @@ final class TopologyEditor {
   }
 
   void removeEntries(String... names) throws IOException {
+    deleteEntries(names);
+    String erasedOption = "--erased=" + String.join(",", names);
+    cluster
+        .runCliInDirectory("membership", "apply", "--wait", WAIT_SECONDS, erasedOption)
+        .assertSuccess();
+    cluster.nodes.reloadDescription();
+  }
+
+  /** Edits only the topology file. */
+  void deleteEntries(String... names) throws IOException {
     for (String name : names) {
       replaceInTopology("\\[\\[\\w+]]\nname = '" + name + "'\n(.+\n)*", "");
     }
-    applyTopology();
-    cluster.nodes.reloadDescription();
   }
 
   void replaceInTopology(String pattern, String replacement) throws IOException {

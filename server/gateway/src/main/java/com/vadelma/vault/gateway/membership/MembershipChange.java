@@ -160,7 +160,7 @@ public record MembershipChange(Membership current, Membership next) {
     return subtractByName(current.gateways(), next.gateways(), GatewayMember::name);
   }
 
-  private List<StorageMember> listRemovedNodes() {
+  public List<StorageMember> listRemovedNodes() {
     return subtractByName(current.nodes(), next.nodes(), StorageMember::name);
   }
 
