@@ -8,6 +8,7 @@ import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.endpoints.Readiness;
 import com.vadelma.vault.gateway.membership.ClusterReport.Health;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,16 @@ class ClusterReportTest {
     assertThat(report.problems())
         .containsExactly("shard 0 refuses stores and deletes, because its full backups fail");
     assertThat(report.health()).isEqualTo(Health.DEGRADED);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-cut-off-gateway-report", message = "health at the cut-off gateway")
+  void clusterIsAvailableIfOnlyTheReportingGatewayIsCutOffFromAProvider() {
+    cluster.cutOffNodeNames.addAll(List.of("p0-n0", "p0-n1", "p0-n2"));
+
+    assertThat(cluster.createReport().health())
+        .as("health at the cut-off gateway")
+        .isNotEqualTo(Health.UNAVAILABLE);
   }
 
   @Test

@@ -29,6 +29,10 @@ final class TestCluster {
   final List<GatewayMember> gateways = new ArrayList<>();
   final List<StorageMember> nodes = new ArrayList<>();
   final Set<String> stoppedNames = new HashSet<>();
+
+  /** The nodes that the leader reaches, and the reporting gateway does not. */
+  final Set<String> cutOffNodeNames = new HashSet<>();
+
   final Set<String> emptyNodeNames = new HashSet<>();
   final Map<String, String> nodeVersions = new HashMap<>();
   final Map<String, Long> spareBytesByNode = new HashMap<>();
@@ -124,6 +128,7 @@ final class TestCluster {
                     null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
+    probes.keySet().removeAll(cutOffNodeNames);
     var snapshot =
         new ClusterSnapshot(getMembership(), childGroups.isEmpty() ? 1 : 2, 3, statuses, probes);
     snapshot.addInactiveChildren(inactiveChildren);
