@@ -14,6 +14,8 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
+import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
 import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
@@ -495,15 +497,22 @@ class BackupTest {
         .toList();
   }
 
+  /**
+   * With seed 79, a put has just been dropped when the second count is due. With seed 44, 20 s of
+   * failed full backups without a request would spend the {@code IdleWriteBudget}.
+   */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void statusCountsALostBackupCopyUntilTheNextFullBackup(boolean replacesLeader) throws Exception {
-    ShardFixture shard = createLoadedShard();
+  @CsvSource({"0, false", "0, true", "79, false", "44, true"})
+  void statusCountsALostBackupCopyUntilTheNextFullBackup(long seed, boolean replacesLeader)
+      throws Exception {
+    ShardFixture shard = createLoadedShard(seed);
     shard.isWriteDropped = BackupName::isFullBackup;
     if (replacesLeader) {
       shard.startReplica(shard.replica.captureCheckpoint());
     }
     assertThat(countSettledBacklog(shard)).isZero();
+    // Restores the budget. No request follows, so the idle shard must find and replace the copy.
+    shard.replica.submit(new Operation.Fetch(shard.toTag(0), Precondition.NONE, false), _ -> {});
 
     shard.listBackups(shard.members.getFirst()).entrySet().stream()
         .filter(extent -> extent.getKey().isFullBackup())
@@ -514,15 +523,27 @@ class BackupTest {
     assertThat(countSettledBacklog(shard)).isZero();
   }
 
+  /** A dropped put makes its node unreachable until it replies, and its copies do not count. */
   private static int countSettledBacklog(ShardFixture shard) {
     shard.runFor(Duration.ofSeconds(10));
-    var status = shard.replica.getStatus();
-    shard.runFor(Duration.ofMillis(1));
-    return status.join().leader().backupBacklogExtents();
+    long deadlineNanos = shard.nanoTime() + Duration.ofSeconds(1).toNanos();
+    while (shard.nanoTime() < deadlineNanos) {
+      var status = shard.replica.getStatus();
+      shard.runFor(Duration.ofMillis(1));
+      LeaderStatus leader = status.join().leader();
+      if (leader.nodes().stream().allMatch(NodeStatus::reachable)) {
+        return leader.backupBacklogExtents();
+      }
+    }
+    throw new AssertionError("no status within 1 s showed every node as reachable");
   }
 
   private static ShardFixture createLoadedShard() throws Exception {
-    var shard = new ShardFixture(0);
+    return createLoadedShard(0);
+  }
+
+  private static ShardFixture createLoadedShard(long seed) throws Exception {
+    var shard = new ShardFixture(seed);
     for (int id = 0; id < RECORD_COUNT; id++) {
       assertThat(shard.storeRecord(id, "body " + id)).isInstanceOf(Outcome.Stored.class);
     }
