@@ -9,14 +9,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
  * Queues the retired pages whose entries must get a new durable copy in the write-ahead log. A
  * flush would do that too, but it ends their delay, and a provider can cause each reason for it.
  *
- * <p>Every page that is sent takes budget, and only pages that the leader retires for other reasons
- * return it. So a provider can raise the writes by a bounded factor, and an idle shard stops
- * writing. Without budget, an extent at risk waits for repair.
+ * <p>Every page that is sent takes budget unless its extent is outdated, and only pages that the
+ * leader retires for other reasons return it. So a provider can raise the writes by a bounded
+ * factor, and an idle shard stops writing. Without budget, an extent at risk waits for repair.
  *
  * <p>The budget is small because a leader before release 0.4.0 does not mark rewritten pages. So a
  * new leader always {@linkplain #computeMinElapsedPages assumes} that the whole budget was spent.
@@ -36,6 +38,9 @@ public final class PageRewrites {
 
   private final LeaderContext context;
   private final LongLinkedOpenHashSet queue = new LongLinkedOpenHashSet();
+
+  /** The pages of {@link #queue} that take no budget. */
+  private final LongSet outdatedPages = new LongOpenHashSet();
 
   /** The pages that each log extent had when it was last queued. */
   private final Long2IntLinkedOpenHashMap queuedPageCounts = new Long2IntLinkedOpenHashMap();
@@ -63,7 +68,8 @@ public final class PageRewrites {
   }
 
   private boolean hasBudgetFor(int pageCount) {
-    return queue.size() < MAX_QUEUED_PAGES && queue.size() + pageCount <= budgetPages;
+    return queue.size() < MAX_QUEUED_PAGES
+        && queue.size() - outdatedPages.size() + pageCount <= budgetPages;
   }
 
   /**
@@ -98,7 +104,7 @@ public final class PageRewrites {
   /** Queues one page without charge, since no provider can make an extent outdated. */
   void queueOutdatedPage(long slot) {
     if (queue.size() < MAX_QUEUED_PAGES && queue.add(slot)) {
-      budgetPages++;
+      outdatedPages.add(slot);
     }
   }
 
@@ -111,15 +117,22 @@ public final class PageRewrites {
     return queue.isEmpty();
   }
 
-  /** Removes the pages of one log batch, and charges them and its floor to the budget. */
+  /**
+   * Removes the pages of one log batch. Unless all are outdated, it charges the others and the
+   * batch's floor to the budget.
+   */
   public LongList takePages(int maxPages) {
     var slots = new LongArrayList();
     var extents = new LongArraySet();
+    int outdatedCount = 0;
     while (slots.size() < maxPages && extents.size() < MAX_EXTENTS_PER_BATCH && !queue.isEmpty()) {
       extents.add(Slots.getExtentNumber(queue.firstLong()));
+      outdatedCount += outdatedPages.remove(queue.firstLong()) ? 1 : 0;
       slots.add(queue.removeFirstLong());
     }
-    budgetPages -= Math.max(RequestSizes.GROUP_PAGES, slots.size());
+    if (outdatedCount < slots.size()) {
+      budgetPages -= Math.max(RequestSizes.GROUP_PAGES, slots.size()) - outdatedCount;
+    }
     return slots;
   }
 }
