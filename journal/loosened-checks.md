@@ -11,17 +11,18 @@ excuses only the wrong case.
 | `LOG_IS_BOUNDED`, shrunk window | Replaced | In seed 68, a fault had lengthened the window, which the check excuses. It ran in the 50 ms between the window's end and the release of its extents. It now runs 150 ms later if that window explains the whole excess, as a second reader proposed. |
 | `ShufflePoolTest` | Replaced | Two tests assumed independent delays of simultaneous entries. They now span several draws, with the same limits. |
 | `VaultClientTest`, unanswered probe | Confirmed | It failed once in CI with a reset, and in none of 300 repetitions. A reset ends a connection too; an unread session ticket is its likely cause. |
-| `RoundChecks`, documents | **Slightly weaker** | An almost idle shard passes as a document, whose equal puts from several gateways are excused. |
+| `RoundChecks`, documents | Narrowed | An almost idle shard passed as a document, whose equal puts from several gateways are excused. Any put of a backup, log pads or log pages now shows an owner to be a shard. Only a log without any of those can still hide one. |
 | Pad checker (c2cd4cf7) | Confirmed | A piece counts only if a scan found it on that disk before the bits flipped, as an acknowledged piece always did. Mutation 27 fails 1 of 20 seeds. |
 | `WorkMeter` (96a6fccb) | Restored | `EARLY_OPERATION` is the old measurement with the old limits, and passes. It would fail with `vadelma.workRecords` at 10 million, where [the two shards are in different phases](bounded-work-check.md#the-cause). |
 | `ClusterGrowthTest` (9bccc550) | Confirmed | Only a node's repeated put of a document's label is dropped. It concerns no record, and `DocumentCipherTest` shows that the bytes are equal. |
 | Mutation 4 (90883785) | Confirmed | No check changed. The added rule ends 19 of 20 seeds first; without it, 2 of 20 fail by an original rule. |
 | The split's timeout (6caf98e9) | Confirmed | The 4 s were the load's setting and no promise. One attempt must succeed within the command line's 10 s. Why the call once took over 4 s is unknown. |
-| Null samples (b048b3ad) | Confirmed for records; narrowed for charts | The provider knows the time, so the null sample must share it. A neighbour that overlaps any round of the query has some of its reads, and is now excluded. `KnownTimeTestsTest` has overlapping charts. |
+| Null samples (b048b3ad) | Confirmed for records; narrowed for charts | The provider knows the time, so the null sample must share it. A neighbour that overlaps any round of the query has some of its reads, and is now excluded. The first case of overlapping charts in `KnownTimeTestsTest` passes without that exclusion. A second, with a long flush delay, scores 0.04 without it and 0.30 with it; it must exceed the suite's limits. |
 | Control of relocations (870b4e6b) | Restored | The control without the relocation floor and the pad pool is back, beside the other. It scores 0.024 to 0.052 on eight seeds, so the product's row has the stricter limit of 0.018, chosen after those results. |
 | `FailoverTest.refillDoesNotDelayFetches` | Replaced | It failed if one of its fetches hit a record that was retired after the successor's last update: 1 of 10 other request sequences did, without log padding too. Only those fetches may take 3 s. Such records must be under 3%, and none may have been in the pool 0.1 s earlier. |
 | Control of the write-order sweep | Unchanged | It scored 0.188, 0.318 and 0.376 on starved cores, and must exceed 0.35. The cause is not traced. A second reader did not confirm a replacement in virtual time, so it runs on a real cluster. |
 | Popular records (43b96791), read only | Stricter | Three standard errors of all batches are a lower rate than those of a sample. |
+| `BackupTest`, lost copy | Replaced | It [sampled during retries and spent the idle write budget](bugs/N-unseeded-fixture.md). The expected counts are the same. |
 | `BatchGetTest` | Replaced | The old bound forbade the lookups that W5 needs for a 404. Body reads must be exactly 8, not at most 72, and lookups at most one for each id. |
 | `AdministrationTest` | Replaced | It expected service from two restarted gateways of three, which was H3. It checks both ways back: the third gateway and the override. |
 | `KeyringReplicationTest` | Confirmed | Only two waits changed, for the same reason. A direct update shows that the vote, and not the admission, refuses. |

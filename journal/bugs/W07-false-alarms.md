@@ -19,7 +19,8 @@ The fault suite and the runs on many machines.
 ## Fix
 1. Only missing or forged shares give the advice. Unanswered pages give a warning.
 2. A follower's need for a retired generation is ignored. A leader's still shows.
-3. `DocumentPuts` exempts equal puts from distinct gateways, unless their owner's puts show it to be a shard.
+3. `DocumentPuts` exempts equal puts from distinct gateways, unless their owner's puts show it to be a shard:
+   by their sizes, or by a stream other than `data`, which an idle shard has too.
 4. A missing piece counts only if its node is verified, and its copy is this leader's or was listed as complete.
 
 ## Test

@@ -9,6 +9,7 @@ import com.vadelma.vault.verification.instrumentation.TruthEvent;
  * @param peer the sender; empty if the log does not name it
  * @param operation the log's {@code op}
  * @param owner empty if the request had none
+ * @param stream that of a put; empty if the log does not name it
  * @param itemBytes the size of each item of a put
  * @param labels the first 64 bits of each label, in arrival order; extents in a delete
  * @param labelSuffixes the last 64 bits of each label
@@ -22,6 +23,7 @@ record Batch(
     String requestId,
     String owner,
     long extent,
+    String stream,
     int itemBytes,
     long[] labels,
     long[] labelSuffixes,

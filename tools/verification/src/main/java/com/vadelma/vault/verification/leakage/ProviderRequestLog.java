@@ -49,6 +49,7 @@ record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
       @Nullable String label,
       @Nullable String extent,
       @Nullable String owner,
+      @Nullable String stream,
       int bytes) {}
 
   /** Returns one log for each provider. */
@@ -173,6 +174,7 @@ record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
               Objects.requireNonNullElse(first.requestId, ""),
               Objects.requireNonNullElse(first.owner, "").intern(),
               first.extent == null ? 0 : parsePrefix(first.extent),
+              Objects.requireNonNullElse(first.stream, "").intern(),
               first.bytes,
               labels.toLongArray(),
               suffixes.toLongArray(),

@@ -129,6 +129,7 @@ final class StatementLog {
                 "",
                 owner,
                 extent,
+                "",
                 itemBytes,
                 labels.stream().mapToLong(UUID::getMostSignificantBits).toArray(),
                 labels.stream().mapToLong(UUID::getLeastSignificantBits).toArray(),

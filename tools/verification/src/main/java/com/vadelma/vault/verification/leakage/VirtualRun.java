@@ -154,6 +154,7 @@ final class VirtualRun implements Closeable {
                 "",
                 "",
                 extent,
+                "",
                 itemBytes,
                 prefixes,
                 suffixes,

@@ -24,6 +24,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Shows that each exact check passes on correct input and fails on the defect that it names. */
@@ -110,6 +112,25 @@ class ExactChecksTest {
     assertThat(findFailures(text -> text.replace("\"document\"", "\"owner0\"")))
         .as("failures if the owner is a shard")
         .containsExactly(RoundChecks.WRITE_ONCE);
+  }
+
+  /** Each extent of this owner has one short put, as that of a document does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "log_pads", "log"})
+  void findsAPutOfAnIdleShardThatTwoGatewaysSent(String stream) throws IOException {
+    String line =
+        """
+        {"time_us":9,"peer":"%s","batch":%2$d,"request_id":"%2$d","op":"put","label":"%3$s",\
+        "bytes":512,"extent":"%3$s","owner":"idle","stream":"%4$s"}
+        """;
+    String repeatedLabel = drawLabel();
+    logs.getFirst().append(line.formatted("g0", 90, repeatedLabel, "data"));
+    logs.getFirst().append(line.formatted("g1", 91, repeatedLabel, "data"));
+    assertThat(findFailures(text -> text)).as("failures with only the data stream").isEmpty();
+
+    logs.getFirst().append(line.formatted("g0", 92, drawLabel(), stream));
+
+    assertThat(findFailures(text -> text)).containsExactly(RoundChecks.WRITE_ONCE);
   }
 
   @Test

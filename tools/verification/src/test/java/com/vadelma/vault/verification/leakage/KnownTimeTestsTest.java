@@ -86,6 +86,16 @@ class KnownTimeTestsTest {
     assertThat(measureLeak(CHART_CONFIRMATION, run).success()).isGreaterThan(0.8);
   }
 
+  /** After a long delay, a chart's reads would score as high in the fetch that overlaps it. */
+  @Test
+  void overlappingFetchesDoNotHideTheLeakOfALongFlushDelay() throws IOException {
+    Observation run =
+        new SyntheticTrace(WritePath.LONG_FLUSH_DELAY, CHART_COUNT, RECORDS_PER_CHART, 1)
+            .createObservation(directory);
+
+    measureLeak(CHART_CONFIRMATION, run);
+  }
+
   @Test
   void chartIsConfirmedAtTheFalsePositiveRateIfItsPutsAreIndependent() throws IOException {
     Score score = measureNoLeak(CHART_CONFIRMATION, observeCharts(WritePath.INDEPENDENT_FLUSH));

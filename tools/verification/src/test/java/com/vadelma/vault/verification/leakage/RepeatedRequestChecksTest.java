@@ -199,7 +199,8 @@ class RepeatedRequestChecksTest {
   private void logRequest(int node, String operation, long... labels) {
     long timeMicros = TruthEvent.getTimeMicros() + arrivalDelayMicros;
     batches.add(
-        new Batch(node, timeMicros, "", operation, "", "", 0, 512, labels, labels, new long[0]));
+        new Batch(
+            node, timeMicros, "", operation, "", "", 0, "", 512, labels, labels, new long[0]));
   }
 
   private List<String> findFailuresWithTruth() throws IOException {

@@ -29,6 +29,7 @@ final class SyntheticTrace {
   private static final int PERIOD_ROUNDS = 20_000;
   private static final int ROUND_COUNT = 3 * PERIOD_ROUNDS;
   private static final int MAX_FLUSH_DELAY_ROUNDS = 8;
+  private static final int MAX_LONG_DELAY_ROUNDS = 512;
   private static final long ROUND_MICROS = 10;
 
   /** Which page a fetch reads. */
@@ -37,6 +38,8 @@ final class SyntheticTrace {
     DIRECT,
     /** A page that is flushed a few rounds after the store's page, which is never read. */
     SHORT_FLUSH_DELAY,
+    /** Like {@link #SHORT_FLUSH_DELAY}, with a delay of up to 512 rounds. */
+    LONG_FLUSH_DELAY,
     /** A page whose put time is independent of the store's, whose own page is never read. */
     INDEPENDENT_FLUSH
   }
@@ -105,8 +108,13 @@ final class SyntheticTrace {
 
   /** Each requested label is put with fillers, and read with cover of uniformly random ages. */
   private void addFetch(int fetch, int fetchRound, int recordCount) {
-    int storeRound =
-        fetchRound - drawAge() - (writePath == WritePath.INDEPENDENT_FLUSH ? PERIOD_ROUNDS : 0);
+    int extraAgeRounds =
+        switch (writePath) {
+          case DIRECT, SHORT_FLUSH_DELAY -> 0;
+          case LONG_FLUSH_DELAY -> MAX_LONG_DELAY_ROUNDS;
+          case INDEPENDENT_FLUSH -> PERIOD_ROUNDS;
+        };
+    int storeRound = fetchRound - drawAge() - extraAgeRounds;
     Round reading = rounds.get(fetchRound);
     for (int index = 0; index < recordCount; index++) {
       var tag = new RecordTag(random.nextLong(), 0);
@@ -119,6 +127,8 @@ final class SyntheticTrace {
             case DIRECT -> storeLabel;
             case SHORT_FLUSH_DELAY ->
                 writePage(storeRound + random.nextInt(MAX_FLUSH_DELAY_ROUNDS), tag, true);
+            case LONG_FLUSH_DELAY ->
+                writePage(storeRound + random.nextInt(MAX_LONG_DELAY_ROUNDS), tag, true);
             case INDEPENDENT_FLUSH -> writePage(fetchRound - drawAge(), tag, true);
           };
       Round labelRound = index == 0 ? reading : rounds.get(fetchRound + readLagRounds);
@@ -172,6 +182,7 @@ final class SyntheticTrace {
               "",
               "",
               0,
+              "",
               512,
               sorted,
               sorted,
