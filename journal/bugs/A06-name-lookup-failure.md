@@ -18,7 +18,7 @@ A failed lookup does not count as a stopped peer. Nodes set the JDK's `networkad
 
 ## Test
 
-`NodeRuntimeTest`. No test covers the change in `PeerMonitor`.
+`NodeRuntimeTest`. Its case of an unassigned address fails without the check (exit code 0) and without the mapping (74). No test covers the change in `PeerMonitor`.
 
 ## Cost
 

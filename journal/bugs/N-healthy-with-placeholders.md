@@ -13,7 +13,7 @@ A shard's status counted only its own quarantined pages.
 It counts each placeholder as one more unreadable page, so `status`, the metric and its alert report the child.
 
 ## Test
-`SplitAvailabilityTest.unreadableRecordsReachTheChildrenOnceTheirPagesReturn`.
+`SplitAvailabilityTest.unreadableRecordsReachTheChildrenOnceTheirPagesReturn`. Without the fix, it counts 0 instead of 340.
 
 ## Cost
 While the parent's page is still quarantined, the sum over all shards counts its records too.

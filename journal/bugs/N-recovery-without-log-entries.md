@@ -20,6 +20,7 @@ If no backup is readable, as with `--accept-empty-shard`, the clock alone still 
 ## Test
 
 `GroupSeederTest.thirdSeedFromABackupWithoutLogEntriesReplacesAnOldDisk` and `BackupTest.backupShowsTheNumberOfEarlierRecoveries`.
+The second fails if the restorer reports no recoveries.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The check used only the space that nodes report, and PostgreSQL members report n
 `SpaceCheck` compares the need with `capacity_mib`, as it does for a drain. A member without that setting is still not checked.
 
 ## Test
-`SpaceCheckTest.splitNeedsSpaceAtAPostgresqlMember`.
+`SpaceCheckTest.splitNeedsSpaceAtAPostgresqlMember`. It fails if the split's need is not compared with the capacity.
 
 ## Cost
 None.

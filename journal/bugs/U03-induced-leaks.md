@@ -24,7 +24,8 @@ The entries of outdated extents are logged again and keep their due times.
 
 ## Test
 `InducedLeakageTest`, on 3,000 records, with a control for each trigger. The two open rows are its expected failures. Only the test of a new leader's retries scores a
-provider's guesses; the others measure the mechanism. `DirectoryTest` covers the marks. No test stalls batches before a change of leader.
+provider's guesses; the others measure the mechanism. `DirectoryTest` covers the marks. It failed with each of seven defects: no mark for a rewrite, for the end of a quarantine or for a dead page,
+no removal from the window or with the extent, no marks in the snapshot, and no rejection of a raised page count. No test stalls batches before a change of leader.
 
 ## Cost
 A rotation or an erasure writes each page with a waiting entry once more. Each dead page that fails takes one command. A mark takes 8 bytes of a checkpoint.

@@ -17,7 +17,7 @@ Shared delays, below, about halve the leak of charts; `PoolDelaysTest` checks th
 The limit of 0.02 for naming now applies to 200,000 records too, so the full suite fails. `KnownLeaksTest` has three expected failures
 against chance, which CI runs on 12,000 records at 30 operations per round: two known times (0.25; chance 0.08), confirming a chart at
 1% false positives, and naming its previous access (0.44; chance 0.02). The controls are synthetic traces with
-independent puts, in that class and in `BayesAttackerTest`.
+independent puts, in that class and in `BayesAttackerTest`. `PoolDelaysTest` fails if draws are not shared, are shared between fragments, or are never renewed.
 
 ## Cost
 None.
