@@ -4,18 +4,17 @@
 
 ## Could lose data or answer wrongly
 
-These are known from reading the code, unless a line says otherwise.
+These are known from reading the code, and none was reproduced.
 
-- A recovery with `--accept-empty-shard` that can read no backup does not know the terms of earlier recoveries, so a disk from between them can win.
-- After a lost write, a stale chunk header hides the current chunks within its length. Repair restores them.
-- A gateway that restarts before it can record two PostgreSQL standbys with one name forgets them.
-- `membership apply` may give a node the id of a removed one with its name, after an interrupted removal or from an old directory.
+- After consecutive lost writes beyond a segment's first 2 MiB, a stale chunk header can hide current chunks. Repair restores them.
+- An `import` that is killed and repeated without `--checkpoint` can exit with 0 while a write of the first run is still valid for 25 s. That write could replace one of a following import.
+- `import` stores the `SUBSETTED` resources of a search result like any other, so a summary can replace a full record.
 
 ## Only with data or nodes of 0.3.0
 
 - Gateways of 0.3.0 check no write deadline, name no voters in their votes, complete no interrupted membership change, and adopt no announced term. A starting member can then wait for a silent gateway until they restart.
 - A node of 0.3.0 can copy a forged share in a repair. PostgreSQL shares of 0.3.0 that lose their count rows need the operator's SQL.
-- A split that a gateway of 0.3.0 accepted drops its old copies only once the child's leader runs 0.4.0.
+- A split that the command of 0.3.0 started during an upgrade drops its old copies only once the child's leader runs 0.4.0.
 
 ## Linking
 
@@ -23,22 +22,17 @@ These are known from reading the code, unless a line says otherwise.
 
 ## Outages and wrong reports
 
-The manual states these as limits.
+A tester saw these:
 
-- Five replicas wait for a dead gateway if another has an empty disk and the rest restart.
-- A lost gateway cannot be drained while a new child shard names it as a member and has no leader.
-- `recover` tries every pad for each fallback batch. After 170 s of failing full backups, a tester measured 76 s for 2,663 records.
-- With a path to a provider that carries no put, a handover takes up to 20 s instead of 3 s.
-- A split checks a PostgreSQL member's space only if it has `capacity_mib`.
-- One record with an unknown outcome stops `restore`'s repeated recreations, with exit code 6.
-- `status` and `safe-to-stop` count an unreadable copy of the credentials for up to a minute. `vadelma_unavailable_shards` counts a started child that has no leader and no records yet.
-- A relayed call has 10 s for the relay's own link, so a change of the largest credentials can give 503 there.
+- Six administrators who changed credentials through the API at once got 504 for 233 of 314 changes. Six commands at once all succeeded.
+- An export with an id prefix spends its credential's rate limit on all records of the cluster, since only a page shows its id.
+- `import` rejects two concatenated JSON documents that each have a byte order mark. A Bundle without entries stores nothing, and exits with 0.
+- `put` exits with 5 instead of 2 for an invalid `--media-type` or an empty `--idempotency-key`. `get --output -` writes a file named `-`.
 
-These are not in the manual:
+These are known from reading:
 
-- A stopped, drained gateway blocks `keys retire` until it is removed.
-- The space check of a drain counts an unreachable node's present bytes as 0. If the layout narrows, it may refuse a drain that fits on unequal machines.
-- One unreadable record that a split's parent retains stops `erased_before`, and the warning blames a split or an upgrade.
+- `recover` may exit with 0 and restore nothing for a shard if it is not run for that shard's preferred leader. The manual says to run it for every gateway.
+- `recovery-copy check` does not check the provider nodes' bundles or `authority/credentials.json`. During a change of passphrase, its result may depend on the gateway that answers.
 
 ## Seen and never traced
 
@@ -47,11 +41,11 @@ On 0.4.0:
 - After a rolling upgrade and restarts, a split under load was unfinished after 60 s; a new cluster took 12 s.
 - On starved cores, small requests took over 10 s, stores of 16 MiB outlasted the client's timeout, and several acceptance tests failed.
 - On starved cores, one of ten handovers refused five stores with `overloaded`. Release 0.3.0 refused none beside it, and both had waits of about 6 s.
-- On starved cores, 65 of 148,000 requests of a rolling upgrade from 0.3.0 were refused despite retries.
+- On starved cores, 65 of 148,000 requests of a rolling upgrade from 0.3.0 were refused despite retries. On eight cores of its own, the same upgrade refused none.
 - The control of the write-order sweep missed its limit in two of three runs on real clusters.
 - Without a fault, a few deletes ended in 504 during replacements of a provider that was low on space, and during a split with large stores on saturated cores.
 - One of 15 PostgreSQL failovers left the cluster unhealthy for over 120 s.
-- `BackupTest.statusCountsALostBackupCopy` failed in 2 of 120 runs while its fixture was unseeded.
+- On saturated cores, 25 of 2,355 requests failed around a gateway's SIGTERM. That count includes the load's own disconnects.
 
 On 0.3.0:
 
