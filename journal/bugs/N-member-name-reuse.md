@@ -11,6 +11,7 @@ A running gateway also kept the removed member's client, by name.
 A directory that has not recorded the removal, as one of release 0.3.0 that missed it or made it, still gives the old id. No `database_id` is recorded for a member that 0.3.0 removed.
 
 **Test.** `DeploymentTest.nodeThatTakesARemovedNodesNameGetsANewId` and `PostgresqlIdentityTest.memberThatTakesARemovedMembersNameUsesANewDatabase`.
+`MembershipExitCodeTest.nodeWithTheNameOfAnUnrecordedRemovalGetsANewId` is expected to fail: `membership apply` chooses the ids before it reads the cluster's membership.
 
 **Cost.** None.
 

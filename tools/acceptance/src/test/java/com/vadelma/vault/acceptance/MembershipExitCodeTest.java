@@ -12,6 +12,7 @@ import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.gateway.membership.ClusterReport;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +60,45 @@ class MembershipExitCodeTest {
                   "membership", "apply", "--dir=" + directory.resolve("cluster")))
           .isEqualTo(expectedCode);
       assertThat(membership.version()).isEqualTo(maxVersion);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  /** The cluster has removed "spare", and the command that sent that step did not record it. */
+  @Test
+  @ExpectedFailure(issue = "N-member-name-reuse", message = "the id of the new node")
+  void nodeWithTheNameOfAnUnrecordedRemovalGetsANewId() throws Exception {
+    var nodes = LocalCluster.open(directory.resolve("cluster"), new LocalClusterOptions());
+    Membership initial = nodes.getDeployment().writeBundles();
+    Files.writeString(
+        nodes.getDeployment().getTopologyFile(),
+        "\n[[nodes]]\nname = 'spare'\nprovider = 0\nhost = '127.0.0.1'\nport = %d\n"
+            .formatted(FreePorts.findRange(1)),
+        StandardOpenOption.APPEND);
+    Membership full = nodes.getDeployment().writeBundles();
+    nodes.getDeployment().recordMembership(new Membership(2, full.gateways(), full.nodes()));
+    membership = new Membership(4, initial.gateways(), initial.nodes());
+    var target = new AtomicReference<Membership>();
+    HttpsServer server =
+        HttpsServer.create(
+            new InetSocketAddress("127.0.0.1", membership.gateways().getFirst().httpPort()), 0);
+    try (var certificate = new CopiedCertificate(nodes, "g0", directory.resolve("g0"))) {
+      server.setHttpsConfigurator(new HttpsConfigurator(certificate.getContext()));
+      server.createContext("/v1/cluster", exchange -> sendJson(exchange, 200, createReport(0)));
+      server.createContext(
+          "/v1/admin/membership/check",
+          exchange -> {
+            target.set(Json.fromBytes(exchange.getRequestBody().readAllBytes(), Membership.class));
+            sendProblem(exchange, 409, "conflict");
+          });
+      server.start();
+
+      VadelmaCommand.executeCommand("membership", "apply", "--dir=" + directory.resolve("cluster"));
+
+      assertThat(target.get().findNode("spare").orElseThrow().id())
+          .as("the id of the new node")
+          .isGreaterThan(full.findNode("spare").orElseThrow().id());
     } finally {
       server.stop(0);
     }
