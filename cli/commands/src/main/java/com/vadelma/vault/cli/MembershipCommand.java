@@ -64,13 +64,12 @@ final class MembershipCommand {
           @Nullable List<String> erasedNames)
       throws IOException, InterruptedException {
     Deployment deployment = directory.openDeployment();
-    Membership target = deployment.writeBundles();
-    GatewayConfig config =
-        GatewayConfig.load(deployment.getBundleDirectory(target.gateways().getFirst().name()));
+    String gatewayName = deployment.writeBundles().gateways().getFirst().name();
+    GatewayConfig config = GatewayConfig.load(deployment.getBundleDirectory(gatewayName));
     try (var observer =
         new ClusterObserver(ClientConfig.readClusterFile(deployment.getClusterFile()))) {
       Membership current = observer.fetchReport().membership();
-      deployment.recordMembership(current);
+      Membership target = deployment.planMembership(current);
       List<String> obstacles =
           MembershipChange.listPlanObstacles(current, target, config.replicaCount());
       if (!obstacles.isEmpty()) {

@@ -153,14 +153,29 @@ public final class Deployment {
     DeploymentState state = readState();
     checkFixedKeys(topology, state);
     checkRemovals(topology, state.membership());
+    Membership target = assignNodeIds(topology);
+    migratePassphrase();
+    Json.writeFileDurably(
+        getClusterFile(), new BundleWriter(this, topology, readState()).writeBundles());
+    return target;
+  }
+
+  /**
+   * Records {@code committed}, and returns the topology's membership with node ids that agree with
+   * it. Those of {@link #writeBundles} may not, if this directory has missed a change.
+   */
+  public Membership planMembership(Membership committed) throws IOException {
+    recordMembership(committed);
+    return DeploymentLock.runLocked(this, () -> assignNodeIds(readTopology()));
+  }
+
+  /** Stores an id for each new node of {@code topology}, and returns its membership. */
+  private Membership assignNodeIds(Topology topology) throws IOException {
+    DeploymentState state = readState();
     var nodeNames = new LinkedHashSet<>(state.storageNodeNames());
     topology.nodes().forEach(node -> nodeNames.add(node.name()));
-    Membership target = topology.toMembership(List.copyOf(nodeNames));
-    state = state.withMembers(List.copyOf(nodeNames), state.membership());
-    writeStateDurably(state);
-    migratePassphrase();
-    Json.writeFileDurably(getClusterFile(), new BundleWriter(this, topology, state).writeBundles());
-    return target;
+    writeStateDurably(state.withMembers(List.copyOf(nodeNames), state.membership()));
+    return topology.toMembership(List.copyOf(nodeNames));
   }
 
   /**

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The file {@code authority/deployment.json}: what {@code init} fixed, and what has changed since.
@@ -38,16 +39,22 @@ record DeploymentState(
             BigDecimal.valueOf(dataPieces)));
   }
 
-  /** Frees the names of the nodes that {@code committed} has removed, but not their ids. */
+  /**
+   * Adopts the node ids of {@code committed}, and reserves every other id up to the highest that a
+   * member has had. That frees the names of removed nodes, but not their ids.
+   */
   DeploymentState withCommittedMembership(Membership committed) {
-    var names = new ArrayList<>(storageNodeNames);
-    for (StorageMember node : membership.nodes()) {
-      int index = names.indexOf(node.name());
-      if (index >= 0
-          && committed.findNode(node.name()).filter(kept -> kept.id() == node.id()).isEmpty()) {
-        names.set(index, "%s (removed id %d)".formatted(node.name(), node.id()));
-      }
+    int maxId =
+        Stream.concat(membership.nodes().stream(), committed.nodes().stream())
+            .mapToInt(StorageMember::id)
+            .max()
+            .orElse(0);
+    var names = new ArrayList<String>();
+    for (int id = 1; id <= Math.max(maxId, storageNodeNames.size()); id++) {
+      boolean isPrepared = id > maxId && committed.findNode(storageNodeNames.get(id - 1)).isEmpty();
+      names.add(isPrepared ? storageNodeNames.get(id - 1) : "(reserved id %d)".formatted(id));
     }
+    committed.nodes().forEach(node -> names.set(node.id() - 1, node.name()));
     return withMembers(names, committed);
   }
 

@@ -9,12 +9,14 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -163,6 +165,47 @@ class DeploymentTest {
     deployment.recordMembership(new Membership(3, full.gateways(), full.nodes().subList(0, 28)));
 
     assertThat(addNode("first").nodes().getLast().id()).isEqualTo(30);
+  }
+
+  @Test
+  void nodeGetsANewIdAfterARemovalThatTheDirectoryMissed() throws IOException {
+    Membership full = addNode("first");
+    deployment.recordMembership(new Membership(2, full.gateways(), full.nodes()));
+
+    Membership target =
+        deployment.planMembership(new Membership(4, full.gateways(), full.nodes().subList(0, 28)));
+
+    assertThat(target.findNode("first").orElseThrow().id()).isEqualTo(30);
+  }
+
+  /** The cluster has added and removed "first" with id 29, and added "second" with id 30. */
+  @Test
+  void oldDirectoryAdoptsTheClustersIdsAndSkipsLowerOnes() throws IOException {
+    Membership initial = deployment.writeBundles();
+    var members = new ArrayList<>(initial.nodes());
+    members.add(LocalTopology.createNode("second", 3, 7101).toMember(30));
+    var nodes = new ArrayList<>(topology.nodes());
+    nodes.add(LocalTopology.createNode("first", 3, 7100));
+    nodes.add(LocalTopology.createNode("third", 3, 7102));
+    nodes.add(LocalTopology.createNode("second", 3, 7101));
+    deployment.replaceTopology(topology.withMembers(topology.gateways(), nodes));
+
+    Membership target = deployment.planMembership(new Membership(5, initial.gateways(), members));
+
+    assertThat(target.nodes()).containsAll(members);
+    assertThat(target.nodes().subList(28, 31)).map(StorageMember::id).containsExactly(32, 33, 30);
+  }
+
+  /** The cluster has added and removed "first" with id 29, and no later node. */
+  @Test
+  @ExpectedFailure(issue = "N-member-name-reuse", message = "the id of the new node")
+  void oldDirectorySkipsTheHighestIdThatItNeverSaw() throws IOException {
+    Membership full = addNode("first");
+
+    Membership target =
+        deployment.planMembership(new Membership(4, full.gateways(), full.nodes().subList(0, 28)));
+
+    assertThat(target.nodes().getLast().id()).as("the id of the new node").isGreaterThan(29);
   }
 
   @Test

@@ -12,7 +12,6 @@ import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.gateway.membership.ClusterReport;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -67,7 +66,6 @@ class MembershipExitCodeTest {
 
   /** The cluster has removed "spare", and the command that sent that step did not record it. */
   @Test
-  @ExpectedFailure(issue = "N-member-name-reuse", message = "the id of the new node")
   void nodeWithTheNameOfAnUnrecordedRemovalGetsANewId() throws Exception {
     var nodes = LocalCluster.open(directory.resolve("cluster"), new LocalClusterOptions());
     Membership initial = nodes.getDeployment().writeBundles();
@@ -97,7 +95,6 @@ class MembershipExitCodeTest {
       VadelmaCommand.executeCommand("membership", "apply", "--dir=" + directory.resolve("cluster"));
 
       assertThat(target.get().findNode("spare").orElseThrow().id())
-          .as("the id of the new node")
           .isGreaterThan(full.findNode("spare").orElseThrow().id());
     } finally {
       server.stop(0);
