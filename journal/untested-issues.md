@@ -31,6 +31,7 @@ A tester saw these:
 
 These are known from reading:
 
+- A node that takes the name of a node whose removal its directory missed starts with a certificate that `membership apply` then revokes.
 - `recover` may exit with 0 and restore nothing for a shard if it is not run for that shard's preferred leader. The manual says to run it for every gateway.
 - `recovery-copy check` does not check the provider nodes' bundles or `authority/credentials.json`. During a change of passphrase, its result may depend on the gateway that answers.
 

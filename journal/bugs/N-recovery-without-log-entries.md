@@ -15,7 +15,7 @@ The seed's [range of terms](N-slow-clock-seed.md) came from the backup's log ent
 ## Fix
 
 Each recovery skips 2^32 log positions, so the backup's last position bounds the number of earlier recoveries. The seed uses a range after that number too.
-A missing or damaged backup [needs more](N-second-recovery-without-backup.md).
+A missing or damaged backup [remains open](N-second-recovery-without-backup.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A recovery that could read no backup lost against an old disk
+# A recovery that can read no backup loses against an old disk (open)
 
 ## Found by
 
@@ -10,24 +10,24 @@ After two recoveries and a third with `--accept-empty-shard`, a gateway returned
 
 ## Cause
 
-The seed's [range of terms](N-slow-clock-seed.md) came from the backup. Without one it was the first range. With `--accept-damage`, an older backup hid later recoveries in the same way.
+The seed's [range of terms](N-slow-clock-seed.md) comes from the backup. Without one it is the first range. With `--accept-damage`, an older backup hides later recoveries in the same way.
 
 ## Fix
 
-A seed whose backup is missing, damaged or [without log entries](N-recovery-without-log-entries.md) assumes 100 more recoveries than the backup shows.
-
-Still open: if an earlier seed has skipped those ranges too, and a further recovery is hidden, a disk from after that one can win.
+None. Running `recover --replace-state` for every gateway, as the manual says, leaves no such disk.
 
 ## Test
 
-`GroupSeederTest.thirdSeedWithoutABackupReplacesAnOldDisk` and `seedFromADamagedBackupExceedsTheRecoveriesThatItLacks`.
-`secondSeedWithoutABackupExceedsARecoveryBetweenThem` is expected to fail.
+`GroupSeederTest.thirdSeedWithoutABackupReplacesAnOldDisk` is expected to fail.
 
 ## Cost
 
-After such a recovery, Raft indexes exceed 2^53, so a JSON reader that uses doubles rounds them.
+None.
 
 ## Attempts that failed
 
-Both were rejected by reasoning. Only the clock orders two recoveries that read nothing, but if it chose the range, a slow clock would defeat a later recovery
-from a backup without log entries, which shows no term. Recording the range in the backup's positions instead would hide that the old group served after the command read its backup.
+61a4a460 let a seed from a missing or damaged backup skip 100 ranges, and the test passed. A model that read it found the mirror image: if the silent nodes
+return and the operator recovers again from the whole backup, that later seed is in a lower range, and loses against a disk with the first. That takes
+two recoveries instead of three, so the change was undone.
+
+Only the clock orders recoveries that cannot see each other, but if it chose the range, a slow clock would defeat a later recovery.

@@ -103,10 +103,7 @@ public final class GatewayRecovery {
             restored == null
                 ? null
                 : new GroupSeeder.Seed(
-                    restored.checkpoint(),
-                    restored.lastTerm(),
-                    restored.recoveryCount(),
-                    !restored.damage().isEmpty()),
+                    restored.checkpoint(), restored.lastTerm(), restored.recoveryCount()),
             Instant.now());
       }
     }

@@ -35,27 +35,14 @@ public final class GroupSeeder {
   /** The terms between two recoveries. Exceeds the clock's seconds, and 2,000 gaps of a fence. */
   private static final long TERMS_PER_RECOVERY = 4_000_000_000L;
 
-  /** The earlier recoveries that a seed assumes if its backup does not show the last term. */
-  private static final long HIDDEN_RECOVERY_COUNT = 100;
-
   /**
    * A restored state.
    *
    * @param lastTerm the highest term of its log entries, or 0
    * @param recoveryCount no less than the number of earlier recoveries, which a backup without log
    *     entries shows too
-   * @param isDamaged whether a later backup may have been lost, and with it later recoveries
    */
-  public record Seed(Checkpoint checkpoint, long lastTerm, long recoveryCount, boolean isDamaged) {
-    /**
-     * Returns the last range of terms that the group may have used. Without a term, {@code
-     * recoveryCount} does not show whether an earlier seed skipped ranges, so this one does too.
-     */
-    long computeLastRange() {
-      long hiddenCount = isDamaged || lastTerm == 0 ? HIDDEN_RECOVERY_COUNT : 0;
-      return Math.max(lastTerm / TERMS_PER_RECOVERY, recoveryCount + hiddenCount);
-    }
-  }
+  public record Seed(Checkpoint checkpoint, long lastTerm, long recoveryCount) {}
 
   private GroupSeeder() {}
 
@@ -91,7 +78,8 @@ public final class GroupSeeder {
     }
     // The term and the index must exceed those of any old disk that comes back later. So they are
     // in the range after that of the backup, where the clock orders repeated recoveries.
-    Instant time = now.plusSeconds((seed.computeLastRange() + 1) * TERMS_PER_RECOVERY);
+    long lastRange = Math.max(seed.lastTerm() / TERMS_PER_RECOVERY, seed.recoveryCount());
+    Instant time = now.plusSeconds((lastRange + 1) * TERMS_PER_RECOVERY);
     TermIndex lastEntry = TermIndex.valueOf(time.getEpochSecond(), time.toEpochMilli() * 100);
     LogEntryProto configuration =
         LogEntryProto.newBuilder()

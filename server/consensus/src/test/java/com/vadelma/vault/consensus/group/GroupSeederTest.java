@@ -5,21 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.consensus.group.GroupSeeder.Seed;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
-import com.vadelma.vault.consensus.ratis.CheckpointFile;
-import com.vadelma.vault.consensus.ratis.GroupStorage;
 import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class GroupSeederTest {
   @TempDir Path root;
-  private Instant seedTime = Instant.parse("2027-01-01T00:00:00Z");
 
   @Test
   void seedOfOneMemberDoesNotReplaceReplicasThatServedAfterIt() throws Exception {
@@ -77,7 +73,7 @@ class GroupSeederTest {
       long raisedTerm = commitAndStop(cluster).lastTerm();
       cluster.nodes.getLast().saveDisk();
       Checkpoint checkpoint = commitAndStop(cluster).checkpoint();
-      seedMembers(cluster, new Seed(checkpoint, raisedTerm - 1_000_100, 0, false), 2);
+      seedMembers(cluster, new Seed(checkpoint, raisedTerm - 1_000_100, 0), 2);
       cluster.nodes.getLast().rollBackDisk();
 
       cluster.startAll();
@@ -93,7 +89,7 @@ class GroupSeederTest {
       seedMembers(cluster, commitAndStop(cluster), 3);
       commitAndStop(cluster);
       cluster.nodes.getLast().saveDisk();
-      seedMembers(cluster, new Seed(commitAndStop(cluster).checkpoint(), 0, 2, false), 2);
+      seedMembers(cluster, new Seed(commitAndStop(cluster).checkpoint(), 0, 2), 2);
       cluster.nodes.getLast().rollBackDisk();
 
       cluster.startAll();
@@ -102,46 +98,22 @@ class GroupSeederTest {
     }
   }
 
+  /** Without a backup, the third seed has neither the last term nor the number of recoveries. */
   @Test
+  @ExpectedFailure(issue = "N-second-recovery-without-backup", message = "the lost values")
   void thirdSeedWithoutABackupReplacesAnOldDisk() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       seedMembers(cluster, commitAndStop(cluster), 3);
       seedMembers(cluster, commitAndStop(cluster), 3);
       commitAndStop(cluster);
       cluster.nodes.getLast().saveDisk();
-      seedMembers(cluster, new Seed(commitAndStop(cluster).checkpoint(), 0, 0, true), 2);
+      seedMembers(cluster, new Seed(commitAndStop(cluster).checkpoint(), 0, 0), 2);
       cluster.nodes.getLast().rollBackDisk();
 
       cluster.startAll();
 
-      assertThat(cluster.findLostValues()).isEmpty();
+      assertThat(cluster.findLostValues()).as("the lost values").isEmpty();
     }
-  }
-
-  @Test
-  void seedFromADamagedBackupExceedsTheRecoveriesThatItLacks() throws Exception {
-    TermIndex first = writeSeed(5, 0, false);
-    TermIndex second = writeSeed(first.getTerm(), 1, false);
-
-    TermIndex third = writeSeed(5, 0, true);
-
-    assertThat(third.getTerm()).isGreaterThan(second.getTerm());
-    assertThat(third.getIndex()).isGreaterThan(second.getIndex());
-  }
-
-  @Test
-  void seedFromABackupWithoutLogEntriesExceedsASeedWithoutABackup() throws Exception {
-    TermIndex second = writeSeed(writeSeed(0, 0, true).getTerm(), 1, false);
-
-    assertThat(writeSeed(0, 2, false)).isGreaterThan(second);
-  }
-
-  @Test
-  @ExpectedFailure(issue = "N-second-recovery-without-backup", message = "the third seed")
-  void secondSeedWithoutABackupExceedsARecoveryBetweenThem() throws Exception {
-    TermIndex second = writeSeed(writeSeed(0, 0, true).getTerm(), 1, false);
-
-    assertThat(writeSeed(0, 0, true)).as("the third seed").isGreaterThan(second);
   }
 
   @Test
@@ -163,23 +135,13 @@ class GroupSeederTest {
     }
   }
 
-  /** Returns the last entry of a seed that is written one hour after the previous one. */
-  private TermIndex writeSeed(long lastTerm, long recoveryCount, boolean isDamaged)
-      throws IOException {
-    seedTime = seedTime.plus(Duration.ofHours(1));
-    var seed = new Seed(_ -> {}, lastTerm, recoveryCount, isDamaged);
-    GroupSeeder.seedMember(root, 0, List.of("g0"), seed, seedTime);
-    Path file = GroupStorage.locateGroup(root, 0).getSeedFile();
-    return CheckpointFile.verifyFile(file).orElseThrow().lastEntry();
-  }
-
   private static Seed commitAndStop(TestCluster cluster) throws Exception {
     cluster.startAll();
     assertThat(cluster.findLostValues()).isEmpty();
     Checkpoint checkpoint = cluster.nodes.getFirst().replicas.get(0).captureCheckpoint();
     long term = cluster.nodes.getFirst().getStatus().term();
     cluster.nodes.forEach(Node::stop);
-    return new Seed(checkpoint, term, 0, false);
+    return new Seed(checkpoint, term, 0);
   }
 
   private static void seedMembers(TestCluster cluster, Seed seed, int count) throws IOException {
