@@ -513,6 +513,7 @@ class BackupTest {
     assertThat(countSettledBacklog(shard)).isZero();
     // Restores the budget. No request follows, so the idle shard must find and replace the copy.
     shard.replica.submit(new Operation.Fetch(shard.toTag(0), Precondition.NONE, false), _ -> {});
+    shard.runFor(Duration.ofSeconds(2));
 
     shard.listBackups(shard.members.getFirst()).entrySet().stream()
         .filter(extent -> extent.getKey().isFullBackup())
