@@ -16,9 +16,11 @@ It read neither file.
 
 It sends the authority's keyring to a gateway like the others, and compares all fingerprints of the copy. It cannot unwrap a keyring, so equal damage to every fingerprint would pass.
 
+A model that tested this fix found a twin: `shards.json` was read only after a split. The check now runs `recover`'s own check of the documents.
+
 ## Test
 
-`RecoveryCopyDamageTest`.
+`RecoveryCopyDamageTest` and `RecoveryCopyTest`.
 
 ## Cost
 

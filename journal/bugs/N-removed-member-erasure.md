@@ -16,13 +16,14 @@ The time covers only current members. A removed member's certificate is revoked 
 
 `membership apply` refuses to remove a storage member, with exit code 5, unless `--erased NAME` confirms that its disks are erased or destroyed. It checks first that the member
 is drained. Until the removal, a stopped member holds the time back.
+A model that tested this fix found that `status` still advised the old order of steps; it now names the new one.
 
 Still open: the gateways do not record the confirmation. A removal with the command of 0.3.0, or directly with `PUT /v1/admin/membership`, needs none.
 Such a node has one share of a page, which is useless once another provider has erased its own.
 
 ## Test
 
-`MembershipTest.providerNodeIsReplaced`. `ErasureTrackerTest.timeDoesNotPassSharesThatARemovedNodeHasNotErased` is expected to fail.
+`MembershipTest.providerNodeIsReplaced` and `ClusterReportTest.drainedNodeIsToBeErasedBeforeItsRemoval`. `ErasureTrackerTest.timeDoesNotPassSharesThatARemovedNodeHasNotErased` is expected to fail.
 
 ## Cost
 

@@ -16,9 +16,12 @@ Zip readers take the last end record, and accept any bytes before that archive.
 
 `InputFiles` refuses an archive that does not start at offset 0, with exit code 2.
 
+Open, found by a model that tested this fix: if two zip64 archives have one size, the last one's locator points at the first one's end record, and both readers show only the first.
+Neither library tells where the central directory ends, so a fix needs a zip parser of our own. None was tried.
+
 ## Test
 
-`ImportFormatsTest.concatenatedZipsAreRefused`.
+`ImportFormatsTest.concatenatedZipsAreRefused`. `concatenatedZip64ArchivesOfOneSizeAreRefused` is expected to fail.
 
 ## Cost
 

@@ -5,10 +5,12 @@ import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.deployment.RecoveryCopy;
+import com.vadelma.vault.gateway.documents.BundleFiles;
 import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes.KeyringCopy;
 import com.vadelma.vault.gateway.membership.ClusterReport;
@@ -127,6 +129,7 @@ final class RecoveryCopyCommand {
     for (Path bundle : copy.listBundles(membership)) {
       Path file = bundle.resolve(ShardMapFile.FILE_NAME);
       try {
+        new BundleFiles(GatewayConfig.load(bundle)).checkDocuments();
         if (map != null && !ShardMapFile.read(file).equals(map)) {
           problems.add(file + " differs from the cluster's shard map");
         }
@@ -134,7 +137,7 @@ final class RecoveryCopyCommand {
         problems.add(String.valueOf(e.getMessage()));
       }
     }
-    problems.forEach(problem -> System.out.println("Problem: " + problem));
+    problems.stream().distinct().forEach(problem -> System.out.println("Problem: " + problem));
     System.out.println(
         problems.isEmpty()
             ? "The copy, with the gateways' passphrase or key service, can recover the cluster."

@@ -29,6 +29,9 @@ class RecoveryCopyTest {
     try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(1))) {
       Map<String, byte[]> records = TestCluster.generateRecords("old", 50, 2000, 1);
       cluster.storeRecords(records);
+      Path damaged = saveCopy(cluster, "damaged");
+      Path mapFile = Files.writeString(damaged.resolve("bundles/g0/shards.json"), "{");
+      assertThat(checkOutdatedCopy(cluster, damaged)).contains(mapFile.toString());
       Path first = saveCopy(cluster, "first");
       Path passphraseFile = cluster.nodes.getDeployment().getPassphraseFile();
       Path moved = Files.move(passphraseFile, directory.resolve("moved"));

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +26,9 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.zip.Zip64Mode;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -303,6 +308,28 @@ class ImportFormatsTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(first.length + " bytes precede");
     assertThat(importer.records).isEmpty();
+  }
+
+  /** The last zip64 locator has an absolute offset, which then hits the first archive's record. */
+  @Test
+  @ExpectedFailure(issue = "N-zip-with-prefix", message = "the import of two zip64 archives")
+  void concatenatedZip64ArchivesOfOneSizeAreRefused() throws IOException {
+    var content = new ByteArrayOutputStream();
+    for (String name : List.of("a.ndjson", "b.ndjson")) {
+      Path part = directory.resolve(name + ".zip");
+      try (var output = new ZipArchiveOutputStream(part)) {
+        output.setUseZip64(Zip64Mode.AlwaysWithCompatibility);
+        output.putArchiveEntry(new ZipArchiveEntry(name));
+        output.write(PATIENT.getBytes(UTF_8));
+        output.closeArchiveEntry();
+      }
+      content.write(Files.readAllBytes(part));
+    }
+    Path archive = Files.write(directory.resolve("all.zip"), content.toByteArray());
+
+    assertThat(catchThrowable(() -> importer.importFiles(archive)))
+        .as("the import of two zip64 archives")
+        .isInstanceOf(ConfigException.class);
   }
 
   @Test

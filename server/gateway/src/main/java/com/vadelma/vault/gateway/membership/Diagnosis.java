@@ -143,7 +143,9 @@ final class Diagnosis {
     if (node.drained()) {
       warnings.add(
           subject
-              + " is drained; remove it from the topology, apply that, and then stop it"
+              + " is drained; stop it, erase its disks, remove it from the topology, and apply that"
+              + " with --erased "
+              + node.name()
               + (possibleSuccessorNames.contains(node.name())
                   ? "; but if it is new, a replacement is half applied, so repeat 'vadelma"
                       + " membership apply'"

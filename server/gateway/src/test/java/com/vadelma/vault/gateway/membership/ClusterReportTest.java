@@ -19,6 +19,15 @@ class ClusterReportTest {
   private final TestCluster cluster = new TestCluster();
 
   @Test
+  void drainedNodeIsToBeErasedBeforeItsRemoval() {
+    cluster.nodes.add(TestCluster.createNode(0, 3, true));
+    cluster.emptyNodeNames.add("p0-n3");
+
+    assertThat(cluster.createReport().warnings())
+        .anyMatch(text -> text.matches("node p0-n3 is drained; stop it.*erase.*--erased p0-n3.*"));
+  }
+
+  @Test
   void nodeOfAnotherReleaseGivesAWarningWithBothVersions() {
     cluster.nodeVersions.put("p1-n2", "0.1.0");
     assertThat(cluster.createReport().warnings())
