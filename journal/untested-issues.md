@@ -28,6 +28,8 @@ A tester saw these:
 - An export with an id prefix spends its credential's rate limit on all records of the cluster, since only a page shows its id.
 - `import` rejects two concatenated JSON documents that each have a byte order mark. A Bundle without entries stores nothing, and exits with 0.
 - `put` exits with 5 instead of 2 for an invalid `--media-type` or an empty `--idempotency-key`. `get --output -` writes a file named `-`.
+- Of two simultaneous `reset-admin` runs, one exits with 1 after 2 s, but says that it waited 20 s.
+- `recovery-copy check` misses equal damage to every bundle's fingerprint in a cluster that 0.3.0 created.
 
 These are known from reading:
 
