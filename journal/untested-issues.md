@@ -14,6 +14,8 @@ These are known from reading the code, and none was reproduced.
 
 - Gateways of 0.3.0 check no write deadline, name no voters in their votes, complete no interrupted membership change, and adopt no announced term. A starting member can then wait for a silent gateway until they restart.
 - A node of 0.3.0 can copy a forged share in a repair. PostgreSQL shares of 0.3.0 that lose their count rows need the operator's SQL.
+- A gateway that 0.3.0 recovered from an old bundle with `.ballot` files exits with 2 at the upgrade if the changes since that bundle cancel out. Its files equal [damaged ones](bugs/N-document-damaged-before-upgrade.md), and `upgrade check` does not see them. The message has the remedy.
+- A PostgreSQL member that [gets a removed member's id](bugs/N-member-name-reuse.md) may be refused for that member's `database_id`.
 - A split that the command of 0.3.0 started during an upgrade drops its old copies only once the child's leader runs 0.4.0.
 
 ## Linking
@@ -41,6 +43,7 @@ These are known from reading:
 
 On 0.4.0:
 
+- On saturated cores, twenty stores of 1 MiB took 70 s just after the upgrade of a cluster with a provider of 127 MiB; a new cluster took 6 s.
 - After a rolling upgrade and restarts, a split under load was unfinished after 60 s; a new cluster took 12 s.
 - On starved cores, small requests took over 10 s, stores of 16 MiB outlasted the client's timeout, and several acceptance tests failed.
 - On starved cores, one of ten handovers refused five stores with `overloaded`. Release 0.3.0 refused none beside it, and both had waits of about 6 s.

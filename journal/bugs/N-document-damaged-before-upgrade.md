@@ -32,6 +32,7 @@ Open: a raised version still wins if the bundle has no ballot file, or if that f
 ## Cost
 
 An intact file is refused too if 0.3.0 recovered an old bundle that has ballot files, and the changes since that bundle cancel out. The error says to delete the ballot file.
+A model that tested the fix showed that on real programs. The fix stays, since this refusal loses nothing, and the bug revived revoked tokens.
 
 ## Attempts that failed
 
