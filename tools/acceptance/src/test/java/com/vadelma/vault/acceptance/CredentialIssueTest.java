@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -232,6 +233,8 @@ class CredentialIssueTest {
     context.init(new KeyManager[] {tls.getKeyManager()}, null, null);
     HttpsServer server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", handler);
     server.setHttpsConfigurator(new HttpsConfigurator(context));
+    // The default executor is the dispatcher, which a connection without a request would block.
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
     return server;
   }

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,7 @@ class MembershipExitCodeTest {
             new InetSocketAddress("127.0.0.1", membership.gateways().getFirst().httpPort()), 0);
     try (var certificate = new CopiedCertificate(nodes, "g0", directory.resolve("g0"))) {
       server.setHttpsConfigurator(new HttpsConfigurator(certificate.getContext()));
+      server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
       server.createContext(
           "/v1/cluster", exchange -> sendJson(exchange, 200, createReport(backlogCount)));
       server.createContext(
@@ -83,6 +85,7 @@ class MembershipExitCodeTest {
             new InetSocketAddress("127.0.0.1", membership.gateways().getFirst().httpPort()), 0);
     try (var certificate = new CopiedCertificate(nodes, "g0", directory.resolve("g0"))) {
       server.setHttpsConfigurator(new HttpsConfigurator(certificate.getContext()));
+      server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
       server.createContext("/v1/cluster", exchange -> sendJson(exchange, 200, createReport(0)));
       server.createContext(
           "/v1/admin/membership/check",

@@ -13,6 +13,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,7 @@ class SplitCommandTest {
             new InetSocketAddress("127.0.0.1", membership.gateways().getFirst().httpPort()), 0);
     try (var certificate = new CopiedCertificate(nodes, "g0", directory.resolve("g0"))) {
       server.setHttpsConfigurator(new HttpsConfigurator(certificate.getContext()));
+      server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
       server.createContext("/v1/cluster", exchange -> sendJson(exchange, 200, report));
       server.createContext(
           "/v1/admin/shards", exchange -> sendJson(exchange, 200, requestCount.incrementAndGet()));
