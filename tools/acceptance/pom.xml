@@ -146,8 +146,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One JVM, and so one or two clusters, for about every five cores. -->
-          <forkCount>0.1875C</forkCount>
+          <!-- One JVM, and so one or two clusters, for every eight cores. -->
+          <forkCount>0.125C</forkCount>
           <!-- The slowest classes, RecoveryTest and PackageTest, start early in this order. -->
           <runOrder>reversealphabetical</runOrder>
           <!-- The JVM encodes the arguments of child processes in the locale's encoding. -->
