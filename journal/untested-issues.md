@@ -43,6 +43,7 @@ These are known from reading:
 
 On 0.4.0:
 
+- With 16 clusters on 32 cores, stores of 4 MiB took 30 s, and [a split](bugs/A07-stalled-splits.md) behind them did not finish until they stopped. Without that load, it finished within 30 s.
 - On saturated cores, twenty stores of 1 MiB took 70 s just after the upgrade of a cluster with a provider of 127 MiB; a new cluster took 6 s.
 - After a rolling upgrade and restarts, a split under load was unfinished after 60 s; a new cluster took 12 s.
 - On starved cores, small requests took over 10 s, stores of 16 MiB outlasted the client's timeout, and several acceptance tests failed.
