@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.vadelma.vault</groupId>
     <artifactId>vadelma-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>vadelma-client</artifactId>
   <description>The Java client library</description>

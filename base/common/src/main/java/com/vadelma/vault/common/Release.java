@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  */
 public final class Release {
   /** Equal to the version in pom.xml, which PackageTest checks. */
-  public static final String VERSION = "0.4.0";
+  public static final String VERSION = "0.5.0";
 
   /** The only release that neither records nor reports its version. */
   public static final String FIRST_VERSION = "0.1.0";
