@@ -1,12 +1,10 @@
 package com.vadelma.vault.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.common.Json;
 import java.util.List;
-import java.util.Scanner;
 
 /** Serves the CapabilityStatement, and refuses the FHIR interactions that it does not list. */
 final class FhirMetadataCall extends ApiCall {
@@ -37,7 +35,7 @@ final class FhirMetadataCall extends ApiCall {
         .put("code", "batch")
         .put("documentation", "Reads only.");
     ArrayNode resources = rest.putArray("resource");
-    for (String type : readResourceTypes()) {
+    for (String type : FhirNames.RESOURCE_TYPES) {
       ArrayNode interactions =
           resources
               .addObject()
@@ -50,13 +48,6 @@ final class FhirMetadataCall extends ApiCall {
       }
     }
     return statement;
-  }
-
-  private static List<String> readResourceTypes() {
-    try (var scanner =
-        new Scanner(FhirMetadataCall.class.getResourceAsStream("fhir-r4-types.txt"), UTF_8)) {
-      return scanner.tokens().toList();
-    }
   }
 
   @Override
