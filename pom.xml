@@ -18,6 +18,8 @@
     <module>server/consensus</module>
     <module>server/directory</module>
     <module>server/shard</module>
+    <module>server/storage</module>
+    <module>server/engine</module>
     <module>server/gateway</module>
     <module>client</module>
     <module>cli/deployment</module>
@@ -109,6 +111,16 @@
       <dependency>
         <groupId>com.vadelma.vault</groupId>
         <artifactId>vadelma-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-engine</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,84 @@
+package com.vadelma.vault.directory.commands;
+
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.extents.ExtentName;
+import com.vadelma.vault.directory.extents.Layout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to the directory. A leader builds a command from applied state while earlier ones are
+ * unapplied, so the directory rejects one that has become invalid and never throws for it.
+ */
+public sealed interface Command {
+  /** The length of each seed. */
+  int SEED_BYTES = 32;
+
+  /**
+   * Fixes the format of an empty shard, and starts the refresh that writes its first arrays.
+   *
+   * @param padBytes the stored length of a pad: a share's or a seed's
+   * @param dummyRatio the pad period in multiples of the public block count
+   * @param reservedBlockCount the least public block count
+   */
+  record Create(int closingProvider, int padBytes, double dummyRatio, int reservedBlockCount)
+      implements Command {}
+
+  /** Names a log extent before its first put. {@code layouts} is indexed by provider. */
+  record OpenLog(int keyGeneration, int closingProvider, List<Layout> layouts) implements Command {}
+
+  /** Ends the appends to a log extent, which can then be released. A new epoch closes all. */
+  record CloseLog(ExtentName extent) implements Command {}
+
+  /**
+   * Adds a durable batch to the write-ahead log. It is rejected whole unless {@code extent} is open
+   * and ends at {@code firstCell}, and no other extent has had a batch since its first.
+   *
+   * @param writes their bytes are concatenated from the start of the batch, without gaps
+   */
+  record AppendLog(ExtentName extent, int firstCell, int cellCount, List<LoggedWrite> writes)
+      implements Command {}
+
+  /** Removes the blocks of an unpublished upload. */
+  record AbortUpload(long version) implements Command {}
+
+  /** Deletes a record, if the precondition holds. */
+  record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey key)
+      implements Command {}
+
+  /**
+   * Takes {@code stepCount} steps, of which the first {@code readingStepCount} read slots.
+   *
+   * @param blocks those to read, at most {@code readingStepCount}. One that is gone, dirty or in
+   *     the window is ignored, and its step is taken as if it had not been named.
+   */
+  record Round(byte[] seed, int readingStepCount, int stepCount, int[] blocks) implements Command {}
+
+  /**
+   * Fixes the next job of {@code provider}, or of the refresh. It is rejected if none is due.
+   *
+   * @param padSeeds two seeds, since a job has up to two outputs
+   * @param cacheFraction the leader's cache as a fraction of the record bytes
+   */
+  record Plan(byte[] seed, byte[] padSeeds, int provider, double cacheFraction, int keyGeneration)
+      implements Command {
+    /** The {@code provider} that selects the next job of the refresh. */
+    public static final int REFRESH = -1;
+  }
+
+  /** Gives an unfinished job new names, and releases its previous ones. */
+  record RetryJob(long jobId, int keyGeneration) implements Command {}
+
+  /**
+   * Installs the outputs of the oldest job. It is rejected for another job or outdated names.
+   *
+   * @param checksum that of the leader's plan; a replica with another one halts
+   */
+  record Finish(long jobId, List<ExtentName> names, List<Layout> layouts, long checksum)
+      implements Command {}
+
+  /** Starts to replace every array and log extent. */
+  record StartRefresh() implements Command {}
+}
