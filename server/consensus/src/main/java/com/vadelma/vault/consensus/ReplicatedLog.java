@@ -17,8 +17,8 @@ public interface ReplicatedLog {
   /**
    * Runs {@code onConfirmed} once a majority of the voters (of each half of a joint configuration)
    * has answered, in {@code term}, a heartbeat that was sent after this call. No later leader had
-   * then been elected at the time of the call. It neither blocks, writes to a disk nor trusts a
-   * clock. Concurrent calls share heartbeats.
+   * then committed an entry at the time of the call. It neither blocks, writes to a disk nor trusts
+   * a clock. Concurrent calls share heartbeats.
    *
    * <p>No failure is reported, so the caller needs its own deadline. The default never confirms,
    * which is correct for a log that cannot ask its peers.

@@ -9,6 +9,7 @@ import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.consensus.ratis.AppendMerger;
 import com.vadelma.vault.consensus.ratis.GroupStorage;
 import com.vadelma.vault.consensus.ratis.MemberState;
+import com.vadelma.vault.consensus.transport.HeartbeatChannel;
 import com.vadelma.vault.consensus.transport.PeerConnection;
 import com.vadelma.vault.consensus.transport.PeerConnection.Frame;
 import com.vadelma.vault.consensus.transport.PeerNetwork;
@@ -256,6 +257,10 @@ public final class ConsensusServer implements AutoCloseable {
               .getRunningMember()
               .appendEntries(AppendMerger.mergeFrames(requests))
               .toByteArray();
+      // A member runs only once it has its term from its peers, so a restored disk hides no vote.
+      case HEARTBEAT ->
+          HeartbeatChannel.answerHeartbeat(
+              payload, getGroup(request.shard()).getRunningMember().getTerm());
       case REQUEST_VOTE ->
           getGroup(request.shard())
               .getRunningMember()

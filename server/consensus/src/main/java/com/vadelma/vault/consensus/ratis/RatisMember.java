@@ -82,6 +82,10 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("raft-propose").factory());
 
+  /** Exists from a term's first {@link #confirmLeadership} to its end. Written under its lock. */
+  private volatile @Nullable LeadershipConfirmer confirmer;
+
+  private final Object confirmerLock = new Object();
   private volatile long startTerm = Long.MAX_VALUE;
   private volatile boolean hasHeardStartLeader;
   private volatile boolean isStarted;
@@ -215,6 +219,50 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
     // A leader loses its term when it restarts, so this term's entries are not from a restored
     // disk.
     hasHeardStartLeader |= getLeader() != null && division.getInfo().getCurrentTerm() == startTerm;
+    LeadershipConfirmer current = updateConfirmer();
+    if (current != null) {
+      current.runConfirmedCallbacks();
+    }
+  }
+
+  /** Takes no lock. Ratis raises the term before it votes in a later one. */
+  public long getTerm() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  @Override
+  public void confirmLeadership(long term, Runnable onConfirmed) {
+    LeadershipConfirmer current = confirmer;
+    if (current == null || current.getTerm() != term) {
+      current = openConfirmer(term);
+    }
+    if (current != null && current.getTerm() == term) {
+      current.confirmLeadership(onConfirmed);
+    }
+  }
+
+  private @Nullable LeadershipConfirmer openConfirmer(long term) {
+    synchronized (confirmerLock) {
+      if (updateConfirmer() == null && isLeading(term)) {
+        confirmer = transport.createConfirmer(term, () -> isLeading(term));
+      }
+      return updateConfirmer();
+    }
+  }
+
+  /** Closes the confirmer if its term has ended, and otherwise gives it the current followers. */
+  private @Nullable LeadershipConfirmer updateConfirmer() {
+    synchronized (confirmerLock) {
+      LeadershipConfirmer current = confirmer;
+      if (current != null && isLeading(current.getTerm())) {
+        current.updateFollowers(
+            getAppenders().stream().map(FollowerAppender::getFollowerId).toList());
+      } else if (current != null) {
+        confirmer = null;
+        current.close();
+      }
+      return confirmer;
+    }
   }
 
   private @Nullable String getLeader() {
@@ -407,6 +455,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
   @Override
   public void close() throws IOException {
     isClosed = true;
+    updateConfirmer();
     driver.stopLeading();
     if (isStarted) {
       stopCacheEviction();

@@ -92,6 +92,11 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
     return appenders.stream().filter(appender -> !appender.isStopped()).toList();
   }
 
+  LeadershipConfirmer createConfirmer(long term, BooleanSupplier isLeading) {
+    return new LeadershipConfirmer(
+        Objects.requireNonNull(ownDivision), network, shard, term, isLeading);
+  }
+
   TermIndex getVoteThreshold() {
     return threshold.getEntry();
   }

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A blocking TLS connection between two gateways. It carries one request at a time, except that
- * consecutive APPEND_ENTRIES requests may be pipelined. After the first reply one thread may read
- * while another writes; any thread may close it.
+ * consecutive APPEND_ENTRIES or HEARTBEAT requests may be pipelined. After the first reply one
+ * thread may read while another writes; any thread may close it.
  *
  * <pre>
  * frame: | version (1) = 2 | type (1) | shard (4) | length (4) | payload |
@@ -60,7 +60,8 @@ public final class PeerConnection implements AutoCloseable {
     /** Carries the sender's revocation list; the reply carries the receiver's. */
     EXCHANGE_REVOCATIONS,
     /** Sent only to a gateway whose {@code PeerReport} accepts it. */
-    WARM_UPDATE;
+    WARM_UPDATE,
+    HEARTBEAT;
 
     private static final FrameType[] VALUES = values();
   }
@@ -137,7 +138,7 @@ public final class PeerConnection implements AutoCloseable {
     if (hasUnsentRevocations()) {
       exchangeRevocations();
     }
-    writeRequestFrame(type, shard, payload);
+    writePipelinedRequest(type, shard, payload);
   }
 
   /**
@@ -148,7 +149,7 @@ public final class PeerConnection implements AutoCloseable {
     if (hasUnsentRevocations()) {
       return false;
     }
-    writeRequestFrame(FrameType.APPEND_ENTRIES, shard, payload);
+    writePipelinedRequest(FrameType.APPEND_ENTRIES, shard, payload);
     return true;
   }
 
@@ -159,7 +160,7 @@ public final class PeerConnection implements AutoCloseable {
   /** Leaves both gateways with the newer of their revocation lists. */
   void exchangeRevocations() throws IOException {
     sentList = revocations.getList();
-    writeRequestFrame(FrameType.EXCHANGE_REVOCATIONS, 0, sentList.getEncoded());
+    writePipelinedRequest(FrameType.EXCHANGE_REVOCATIONS, 0, sentList.getEncoded());
     offerRevocations(readReply());
   }
 
@@ -200,7 +201,8 @@ public final class PeerConnection implements AutoCloseable {
     return reply.payload();
   }
 
-  private void writeRequestFrame(FrameType type, int shard, byte[] payload) throws IOException {
+  /** Sends a request without a revocation list, even if earlier replies are unread. */
+  void writePipelinedRequest(FrameType type, int shard, byte[] payload) throws IOException {
     unreadReplyCount.incrementAndGet();
     writeFrame(type, shard, payload);
   }

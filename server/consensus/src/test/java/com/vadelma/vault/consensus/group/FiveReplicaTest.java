@@ -11,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,9 +129,9 @@ class FiveReplicaTest {
     Node candidate = nodes.get(1);
     Node stoppedVoter = nodes.get(2);
     // A member answers no vote request while its monitor is held.
-    synchronized (getDivision(nodes.get(0))) {
-      synchronized (getDivision(nodes.get(4))) {
-        synchronized (getDivision(nodes.get(3))) {
+    synchronized (nodes.get(0).getDivision()) {
+      synchronized (nodes.get(4).getDivision()) {
+        synchronized (nodes.get(3).getDivision()) {
           long term = getState(stoppedVoter).term();
           candidate.server.getGroup(0).getRunningMember().replaceLeader("g0");
           waitUntil("g2 votes", () -> getState(stoppedVoter).term() > term);
@@ -156,15 +155,5 @@ class FiveReplicaTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static RaftServer.Division getDivision(Node node) throws Exception {
-    return node.server
-        .getGroup(0)
-        .getRunningMember()
-        .getStateMachine()
-        .getServer()
-        .get()
-        .getDivision(node.getStorage().getGroupId());
   }
 }

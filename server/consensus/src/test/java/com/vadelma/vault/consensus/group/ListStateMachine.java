@@ -25,7 +25,13 @@ import java.util.function.BooleanSupplier;
 
 /** A replicated list of the numbers that its entries start with. */
 final class ListStateMachine implements LogStateMachine, WarmState {
-  private record Leadership(ReplicatedLog log, long term) {}
+  record Leadership(ReplicatedLog log, long term) {
+    CompletableFuture<Void> confirmLeadership() {
+      var result = new CompletableFuture<Void>();
+      log.confirmLeadership(term, () -> result.complete(null));
+      return result;
+    }
+  }
 
   final AtomicInteger loadCount = new AtomicInteger();
   final AtomicInteger leadershipCount = new AtomicInteger();
@@ -49,6 +55,10 @@ final class ListStateMachine implements LogStateMachine, WarmState {
 
   boolean isLeading() {
     return leadership != null;
+  }
+
+  Leadership getLeadership() {
+    return leadership;
   }
 
   /** Returns whether the entry is known to be committed. */

@@ -36,6 +36,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.apache.ratis.server.RaftServer;
 
 /** Consensus servers in this process, with real sockets, TLS and files. */
 final class TestCluster implements AutoCloseable {
@@ -277,6 +278,16 @@ final class TestCluster implements AutoCloseable {
 
     GroupStatus getStatus() {
       return server.getStatus().getFirst();
+    }
+
+    RaftServer.Division getDivision() throws Exception {
+      return server
+          .getGroup(0)
+          .getRunningMember()
+          .getStateMachine()
+          .getServer()
+          .get()
+          .getDivision(getStorage().getGroupId());
     }
 
     GroupStorage getStorage() {
