@@ -1,0 +1,2 @@
+/** The encoding of log entries. */
+package com.vadelma.vault.directory.codec;

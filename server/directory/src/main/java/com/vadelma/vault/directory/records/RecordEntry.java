@@ -1,0 +1,15 @@
+package com.vadelma.vault.directory.records;
+
+/**
+ * A copy of the directory's entry for a record's current version.
+ *
+ * @param bodyBytes the length that clients see
+ * @param blocks in the order of the ciphertext; all but the last are full
+ */
+public record RecordEntry(
+    long version, int bodyBytes, int ciphertextBytes, long saltHigh, long saltLow, int[] blocks) {
+  @Override
+  public String toString() {
+    return "RecordEntry[redacted]";
+  }
+}

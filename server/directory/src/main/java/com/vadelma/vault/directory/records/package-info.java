@@ -1,0 +1,2 @@
+/** Records, uploads and idempotency keys. */
+package com.vadelma.vault.directory.records;

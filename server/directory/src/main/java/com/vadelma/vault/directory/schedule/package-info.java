@@ -1,0 +1,2 @@
+/** Partitions, the public sizes, and the plans of jobs. */
+package com.vadelma.vault.directory.schedule;
