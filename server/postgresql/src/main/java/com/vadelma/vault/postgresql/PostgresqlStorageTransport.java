@@ -3,6 +3,7 @@ package com.vadelma.vault.postgresql;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.BufferPut;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
@@ -36,9 +37,25 @@ public final class PostgresqlStorageTransport implements StorageTransport, AutoC
 
   /** Returns a transport that uses this one for PostgreSQL members, and the argument for others. */
   public StorageTransport combineWith(StorageTransport nativeTransport) {
-    return (node, request, timeoutNanos, callback) ->
-        (node.kind() == StorageKind.POSTGRESQL ? this : nativeTransport)
-            .send(node, request, timeoutNanos, callback);
+    return new StorageTransport() {
+      @Override
+      public void send(
+          StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
+        selectTransport(node).send(node, request, timeoutNanos, callback);
+      }
+
+      @Override
+      public void sendPut(
+          StorageMember node, BufferPut put, long timeoutNanos, Consumer<Response> callback) {
+        selectTransport(node).sendPut(node, put, timeoutNanos, callback);
+      }
+
+      private StorageTransport selectTransport(StorageMember node) {
+        return node.kind() == StorageKind.POSTGRESQL
+            ? PostgresqlStorageTransport.this
+            : nativeTransport;
+      }
+    };
   }
 
   @Override

@@ -48,6 +48,9 @@ final class ServerClient {
   /** Holds over 130,000 extents or labels. */
   private static final int MAX_LISTING_BYTES = 8 << 20;
 
+  /** What a get may return beyond one page per label: all batches of a log extent. */
+  private static final int MAX_LARGE_ITEMS_BYTES = 4 << 20;
+
   /** Covers the framing and the label of a share's row. */
   private static final int MAX_ROW_OVERHEAD_BYTES = 256;
 
@@ -211,7 +214,13 @@ final class ServerClient {
         + switch (request) {
           case Request.Get get ->
               get.labels().size()
-                  * (2L * config.shardSettings().pageBytes() + MAX_ROW_OVERHEAD_BYTES);
+                      * (2L * config.shardSettings().pageBytes() + MAX_ROW_OVERHEAD_BYTES)
+                  + 2
+                      * Math.min(
+                          (long) get.labels().size() * WireFormat.MAX_SHARE_BYTES,
+                          MAX_LARGE_ITEMS_BYTES);
+          case Request.GetSlots get ->
+              2L * get.countSelectedBytes() + (long) get.getItemCount() * MAX_ROW_OVERHEAD_BYTES;
           case Request.ListExtents _, Request.ListLabels _ -> MAX_LISTING_BYTES;
           default -> 0;
         };

@@ -18,6 +18,7 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ final class Session {
 
   private interface RowReader<T> {
     T readRow(ResultSet row) throws SQLException;
+  }
+
+  private interface Query<T> {
+    List<T> listRows() throws SQLException;
   }
 
   private Session(
@@ -131,6 +136,7 @@ final class Session {
         case Request.Probe _ -> executeUpdate("");
         case Request.Put put -> putShares(put);
         case Request.Get get -> getShares(get.labels());
+        case Request.GetSlots get -> getSlots(get);
         case Request.Delete delete -> deleteExtents(createArray(delete.extents()));
         case Request.ListExtents list -> {
           List<ExtentSummary> extents =
@@ -240,18 +246,53 @@ final class Session {
 
   private Reply getShares(List<Label> labels) throws SQLException {
     Map<Label, byte[]> found = new HashMap<>();
-    queryShares(labels).forEach(entry -> found.put(entry.getKey(), entry.getValue()));
+    RowReader<Map.Entry<Label, byte[]>> reader = row -> Map.entry(readLabel(row), row.getBytes(2));
+    queryReadableShares(
+            labels,
+            () -> executeQuery(reader, Statements.GET, createArray(labels)),
+            () -> executeQuery(reader, Statements.GET_READABLE))
+        .forEach(entry -> found.put(entry.getKey(), entry.getValue()));
     List<byte @Nullable []> shares = new ArrayList<>(labels.size());
     labels.forEach(label -> shares.add(found.get(label)));
     return new Response.Shares(state, shares);
   }
 
-  /** Omits the shares in corrupted blocks, which would otherwise fail all {@code labels}. */
-  private List<Map.Entry<Label, byte[]>> queryShares(List<Label> labels) throws SQLException {
-    RowReader<Map.Entry<Label, byte[]>> reader = row -> Map.entry(readLabel(row), row.getBytes(2));
+  private Reply getSlots(Request.GetSlots get) throws SQLException {
+    List<Label> labels = get.listLabels();
+    int[] masks = new int[labels.size()];
+    Arrays.setAll(masks, get::getMask);
+    Object[] parameters = {get.slotBytes(), createArray(labels), masks};
+    RowReader<Map.Entry<Integer, byte[]>> reader = row -> Map.entry(row.getInt(1), row.getBytes(2));
+    byte[][] selections = new byte[masks.length][];
+    queryReadableShares(
+            labels,
+            () -> executeQuery(reader, Statements.GET_SLOTS, parameters),
+            () -> executeQuery(reader, Statements.GET_READABLE_SLOTS, parameters))
+        .forEach(entry -> selections[entry.getKey()] = entry.getValue());
+    var missingItems = new BitSet();
+    byte[] slots = new byte[get.countSelectedBytes()];
+    int offset = 0;
+    for (int index = 0; index < masks.length; index++) {
+      int byteCount = Integer.bitCount(masks[index]) * get.slotBytes();
+      if (selections[index] == null || selections[index].length != byteCount) {
+        missingItems.set(index);
+      } else {
+        System.arraycopy(selections[index], 0, slots, offset, byteCount);
+      }
+      offset += byteCount;
+    }
+    return new Response.Slots(state, missingItems, slots);
+  }
+
+  /**
+   * Runs {@code query}. If a corrupted block fails it, runs {@code readableQuery}, which covers
+   * only the other {@code labels}.
+   */
+  private <T> List<T> queryReadableShares(
+      List<Label> labels, Query<T> query, Query<T> readableQuery) throws SQLException {
     long maxReplyBytes = BoundedSocketFactory.getRemainingBytes().get();
     try {
-      return executeQuery(reader, Statements.GET, createArray(labels));
+      return query.listRows();
     } catch (SQLException e) {
       if (!isCorruption(e)) {
         throw e;
@@ -259,7 +300,7 @@ final class Session {
       // The driver has discarded the rows that preceded the error.
       BoundedSocketFactory.getRemainingBytes().set(maxReplyBytes);
       executeUpdate(Statements.FILTER_READABLE_LABELS, createArray(labels));
-      return executeQuery(reader, Statements.GET_READABLE);
+      return readableQuery.listRows();
     }
   }
 

@@ -163,6 +163,23 @@ final class Statements {
   static final String GET =
       "SELECT label, share FROM vadelma_v1_shares WHERE label = ANY (?::uuid[])";
 
+  /**
+   * Takes the slot size, the labels and their masks. Selects the index of each item that has all
+   * its selected slots, and those slots. Since shares are stored EXTERNAL, substring reads only the
+   * TOAST chunks of a slot, and length reads none.
+   */
+  static final String GET_SLOTS =
+      """
+      SELECT item_number::int - 1,
+        (SELECT string_agg(substring(share FROM slot * slot_bytes + 1 FOR slot_bytes), ''::bytea
+            ORDER BY slot)
+          FROM generate_series(0, 15) AS slot WHERE mask >> slot & 1 = 1)
+      FROM (VALUES (?::int)) AS size (slot_bytes),
+        unnest(?::uuid[], ?::int[]) WITH ORDINALITY AS input (item_label, mask, item_number),
+        LATERAL (SELECT share FROM vadelma_v1_shares WHERE label = item_label LIMIT 1) AS item
+      WHERE mask >> least(length(share) / slot_bytes, 16) = 0
+      """;
+
   /** Stores in the setting vadelma.labels those of the given labels whose read gives no error. */
   static final String FILTER_READABLE_LABELS =
       """
@@ -180,6 +197,12 @@ final class Statements {
       """;
 
   static final String GET_READABLE = GET.replace("?", "current_setting('vadelma.labels')");
+
+  static final String GET_READABLE_SLOTS =
+      GET_SLOTS.replace(
+          "label = item_label",
+          "label = item_label AND item_label IN"
+              + " (SELECT unnest(current_setting('vadelma.labels')::uuid[]))");
 
   /**
    * Deletes the counts before the shares, so that a concurrent put either loses its shares too, or

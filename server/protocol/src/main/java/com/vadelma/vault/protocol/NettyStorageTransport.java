@@ -11,6 +11,10 @@ import java.util.function.Consumer;
 /**
  * Reaches {@code vadelma provider} nodes over mutual TLS, with one pipelined connection per node
  * and {@link TrafficClass}. Callbacks run on an event loop and must not block.
+ *
+ * <p>If the transport is created with one event loop, that loop owns its sockets. A request from
+ * that loop is then sent and answered without a change of thread, and its callback never runs
+ * before the call has returned.
  */
 public final class NettyStorageTransport implements StorageTransport, AutoCloseable {
   private final StorageEventLoops eventLoops;
@@ -37,13 +41,20 @@ public final class NettyStorageTransport implements StorageTransport, AutoClosea
   @Override
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
-    getClient(node, TrafficClass.of(request)).send(request, timeoutNanos, callback);
+    getClient(node, TrafficClass.of(request)).send(request, null, timeoutNanos, callback);
+  }
+
+  @Override
+  public void sendPut(
+      StorageMember node, BufferPut put, long timeoutNanos, Consumer<Response> callback) {
+    getClient(node, TrafficClass.of(put.stream()))
+        .send(put.createEmptyPut(), put.items().retainedSlice(), timeoutNanos, callback);
   }
 
   /** Probes {@code node} on both connections, so that later requests need no handshake. */
   public void openConnections(StorageMember node, long timeoutNanos) {
     for (TrafficClass trafficClass : TrafficClass.values()) {
-      getClient(node, trafficClass).send(new Request.Probe(), timeoutNanos, _ -> {});
+      getClient(node, trafficClass).send(new Request.Probe(), null, timeoutNanos, _ -> {});
     }
   }
 

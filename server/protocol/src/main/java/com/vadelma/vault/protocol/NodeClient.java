@@ -2,8 +2,10 @@ package com.vadelma.vault.protocol;
 
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.NodeTls;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,18 +43,28 @@ final class NodeClient {
     this.port = port;
   }
 
-  /** Thread-safe. */
-  void send(Request request, long timeoutNanos, Consumer<Response> callback) {
+  /**
+   * Thread-safe.
+   *
+   * @param items the bytes of a put whose own array is empty; this method releases them
+   */
+  void send(
+      Request request, @Nullable ByteBuf items, long timeoutNanos, Consumer<Response> callback) {
     try {
-      eventLoop.execute(
-          () -> {
-            if (isClosed) {
-              callback.accept(new Response.Unreachable(CLOSED_REASON));
-            } else {
-              getConnection().send(request, timeoutNanos, callback);
-            }
-          });
+      if (!eventLoop.inEventLoop()) {
+        eventLoop.execute(() -> send(request, items, timeoutNanos, callback));
+        return;
+      }
+      Response.Unreachable failure =
+          isClosed
+              ? new Response.Unreachable(CLOSED_REASON)
+              : getConnection().trySend(request, items, timeoutNanos, callback);
+      if (failure != null) {
+        eventLoop.execute(() -> callback.accept(failure));
+        ReferenceCountUtil.release(items);
+      }
     } catch (RejectedExecutionException e) {
+      ReferenceCountUtil.release(items);
       callback.accept(new Response.Unreachable(CLOSED_REASON));
     }
   }

@@ -15,6 +15,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.security.cert.CRLException;
@@ -59,6 +60,10 @@ final class NodeConnection {
   private static final Set<String> RELEASES_WITHOUT_ERASURE_TOKENS =
       Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0");
 
+  /** These releases close the connection on {@link Request.GetSlots}. */
+  private static final Set<String> RELEASES_WITHOUT_SLOTS =
+      Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0");
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final EventLoop eventLoop;
@@ -80,7 +85,40 @@ final class NodeConnection {
   private Response.@Nullable Unreachable failure;
   private long failedAtNanos;
 
-  private record Call(Request request, Consumer<Response> callback, Future<?> timeout) {}
+  private static final class Call {
+    final Request request;
+    final int frameBytes;
+    private final Consumer<Response> callback;
+    private final Future<?> timeout;
+
+    /** The bytes of a {@link BufferPut}, until the channel takes them over. */
+    private @Nullable ByteBuf items;
+
+    Call(
+        Request request,
+        @Nullable ByteBuf items,
+        int frameBytes,
+        Consumer<Response> callback,
+        Future<?> timeout) {
+      this.request = request;
+      this.items = items;
+      this.frameBytes = frameBytes;
+      this.callback = callback;
+      this.timeout = timeout;
+    }
+
+    @Nullable ByteBuf takeItems() {
+      ByteBuf result = items;
+      items = null;
+      return result;
+    }
+
+    void complete(Response response) {
+      timeout.cancel(false);
+      ReferenceCountUtil.release(takeItems());
+      callback.accept(response);
+    }
+  }
 
   NodeConnection(
       EventLoop eventLoop,
@@ -112,25 +150,34 @@ final class NodeConnection {
     return failure != null && System.nanoTime() - failedAtNanos > ageNanos;
   }
 
-  void send(Request request, long timeoutNanos, Consumer<Response> callback) {
-    int frameBytes = RequestCodec.estimateFrameBytes(request);
+  /**
+   * Returns null and takes over {@code items} if the request is accepted, and otherwise the
+   * failure. Runs no callback before it returns.
+   */
+  Response.@Nullable Unreachable trySend(
+      Request request, @Nullable ByteBuf items, long timeoutNanos, Consumer<Response> callback) {
+    int frameBytes =
+        RequestCodec.estimateFrameBytes(request) + (items == null ? 0 : items.readableBytes());
     if (failure != null) {
-      callback.accept(failure);
-    } else if (frameBytes > WireFormat.MAX_FRAME_BYTES) {
-      callback.accept(new Response.Unreachable("a request of " + frameBytes + " bytes is too big"));
-    } else if (calls.size() >= MAX_OUTSTANDING_REQUESTS || unsentBytes >= MAX_UNSENT_BYTES) {
-      callback.accept(new Response.Unreachable("the send queue is full"));
-      failIfSilent();
-    } else {
-      long requestId = nextRequestId++;
-      Future<?> timeout =
-          eventLoop.schedule(() -> expireCall(requestId), timeoutNanos, TimeUnit.NANOSECONDS);
-      calls.put(requestId, new Call(request, callback, timeout));
-      unsentBytes += frameBytes;
-      if (nodeState != null) {
-        writeRequest(requestId, request);
-      }
+      return failure;
     }
+    if (frameBytes > WireFormat.MAX_FRAME_BYTES) {
+      return new Response.Unreachable("a request of " + frameBytes + " bytes is too big");
+    }
+    if (calls.size() >= MAX_OUTSTANDING_REQUESTS || unsentBytes >= MAX_UNSENT_BYTES) {
+      eventLoop.execute(this::failIfSilent);
+      return new Response.Unreachable("the send queue is full");
+    }
+    long requestId = nextRequestId++;
+    Future<?> timeout =
+        eventLoop.schedule(() -> expireCall(requestId), timeoutNanos, TimeUnit.NANOSECONDS);
+    var call = new Call(request, items, frameBytes, callback, timeout);
+    calls.put(requestId, call);
+    unsentBytes += frameBytes;
+    if (nodeState != null) {
+      writeRequest(requestId, call);
+    }
+    return null;
   }
 
   /** Closes the connection and answers every outstanding request as unreachable. */
@@ -146,7 +193,7 @@ final class NodeConnection {
     if (channel.isRegistered()) {
       channel.close();
     }
-    failedCalls.forEach(call -> completeCall(call, unreachable));
+    failedCalls.forEach(call -> call.complete(unreachable));
   }
 
   /** Sends the revocation list if this connection has not carried it yet. */
@@ -158,23 +205,27 @@ final class NodeConnection {
     }
   }
 
-  private void writeRequest(long requestId, Request request) {
-    int frameBytes = RequestCodec.estimateFrameBytes(request);
-    String incompatibility = findIncompatibility(request);
+  private void writeRequest(long requestId, Call call) {
+    String incompatibility = findIncompatibility(call.request);
     if (incompatibility != null) {
-      unsentBytes -= frameBytes;
-      completeCall(
-          Objects.requireNonNull(calls.remove(requestId)),
-          new Response.Rejected(Objects.requireNonNull(nodeState), incompatibility));
+      unsentBytes -= call.frameBytes;
+      calls.remove(requestId);
+      var rejection = new Response.Rejected(Objects.requireNonNull(nodeState), incompatibility);
+      eventLoop.execute(() -> call.complete(rejection));
       return;
     }
     writeNewRevocations();
     startAwaitingReply();
+    ByteBuf items = call.takeItems();
+    ByteBuf frame =
+        items == null
+            ? RequestCodec.encode(channel.alloc(), requestId, call.request)
+            : RequestCodec.encodePut(channel.alloc(), requestId, (Request.Put) call.request, items);
     channel
-        .writeAndFlush(RequestCodec.encode(channel.alloc(), requestId, request))
+        .writeAndFlush(frame)
         .addListener(
             write -> {
-              unsentBytes -= frameBytes;
+              unsentBytes -= call.frameBytes;
               failOnError(write);
             });
   }
@@ -188,6 +239,10 @@ final class NodeConnection {
       case Request.ListErasureTokens _ ->
           RELEASES_WITHOUT_ERASURE_TOKENS.contains(release)
               ? "release " + release + " cannot confirm erasure; upgrade the node"
+              : null;
+      case Request.GetSlots _ ->
+          RELEASES_WITHOUT_SLOTS.contains(release)
+              ? "release " + release + " cannot serve single slots; upgrade the node"
               : null;
       default -> null;
     };
@@ -216,7 +271,7 @@ final class NodeConnection {
     for (long id : List.copyOf(calls.keySet())) {
       Call call = calls.get(id);
       if (call != null) {
-        writeRequest(id, call.request());
+        writeRequest(id, call);
       }
     }
   }
@@ -225,9 +280,9 @@ final class NodeConnection {
     Call call = calls.remove(requestId);
     if (call != null) {
       if (nodeState == null) {
-        unsentBytes -= RequestCodec.estimateFrameBytes(call.request());
+        unsentBytes -= call.frameBytes;
       }
-      call.callback().accept(new Response.Unreachable("timeout"));
+      call.complete(new Response.Unreachable("timeout"));
       failIfSilent();
     }
   }
@@ -240,13 +295,9 @@ final class NodeConnection {
 
   private void failOnError(Future<?> operation) {
     if (!operation.isSuccess()) {
-      failConnection(String.valueOf(operation.cause()));
+      // A write can fail inside trySend, which runs no callback.
+      eventLoop.execute(() -> failConnection(String.valueOf(operation.cause())));
     }
-  }
-
-  private static void completeCall(Call call, Response response) {
-    call.timeout().cancel(false);
-    call.callback().accept(response);
   }
 
   private final class ReplyHandler extends SimpleChannelInboundHandler<ByteBuf> {
@@ -263,13 +314,13 @@ final class NodeConnection {
         return;
       }
       Response.Reply reply =
-          call == null ? null : ReplyCodec.decode(frame, call.request(), nodeState.release());
+          call == null ? null : ReplyCodec.decode(frame, call.request, nodeState.release());
       calls.remove(requestId);
       isAwaitingReply = !calls.isEmpty();
       awaitingSinceNanos = System.nanoTime();
       if (call != null && reply != null) {
         nodeState = reply.state();
-        completeCall(call, reply);
+        call.complete(reply);
       }
     }
 

@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * 3 Extents:   list of [extent (16) | share count (4) | label digest (8)]
  * 4 Labels:    list of labels (16)
  * 5 Rejected:  reason (string)
+ * 6 Slots:     list of indexes of missing items (4) | slots
  * </pre>
  */
 public final class ReplyCodec {
@@ -31,6 +34,7 @@ public final class ReplyCodec {
   private static final int EXTENTS = 3;
   private static final int LABELS = 4;
   static final int REJECTED = 5;
+  private static final int SLOTS = 6;
 
   private static final int MIN_BUFFER_BYTES = 48;
   private static final int SUMMARY_BYTES = Label.BYTES + Integer.BYTES + Long.BYTES;
@@ -44,6 +48,14 @@ public final class ReplyCodec {
     switch (reply) {
       case Response.Done _ -> writeState(frame, DONE, reply);
       case Response.Shares shares -> writeShares(writeState(frame, SHARES, reply), shares);
+      case Response.Slots slots -> {
+        writeState(frame, SLOTS, reply).writeInt(slots.missingItems().cardinality());
+        slots.missingItems().stream().forEach(frame::writeInt);
+        return WireFormat.finishFrame(
+            allocator
+                .compositeDirectBuffer()
+                .addComponents(true, frame, slots.slots().retainedSlice()));
+      }
       case Response.Extents extents ->
           WireFormat.writeList(
               writeState(frame, EXTENTS, reply), extents.extents(), ReplyCodec::writeSummary);
@@ -74,6 +86,7 @@ public final class ReplyCodec {
         switch (type) {
           case DONE -> new Response.Done(state);
           case SHARES -> new Response.Shares(state, readShares(frame, (Request.Get) request));
+          case SLOTS -> readSlots(frame, (Request.GetSlots) request, state);
           case EXTENTS ->
               new Response.Extents(
                   state, WireFormat.readList(frame, SUMMARY_BYTES, ReplyCodec::readSummary));
@@ -87,6 +100,7 @@ public final class ReplyCodec {
   private static int getExpectedType(Request request) {
     return switch (request) {
       case Request.Get _ -> SHARES;
+      case Request.GetSlots _ -> SLOTS;
       case Request.ListExtents _ -> EXTENTS;
       case Request.ListLabels _, Request.ListErasureTokens _ -> LABELS;
       case Request.Put _,
@@ -146,6 +160,15 @@ public final class ReplyCodec {
       shares.add(share.length == 0 ? null : share);
     }
     return shares;
+  }
+
+  /** The reply's buffer is a view of {@code frame}. */
+  private static Response.Slots readSlots(ByteBuf frame, Request.GetSlots get, NodeState state) {
+    var missingItems = new BitSet(0);
+    for (int count = WireFormat.readCount(frame, Integer.BYTES); count > 0; count--) {
+      missingItems.set(Objects.checkIndex(frame.readInt(), get.getItemCount()));
+    }
+    return new Response.Slots(state, missingItems, frame.readSlice(get.countSelectedBytes()));
   }
 
   private static void writeSummary(ByteBuf frame, ExtentSummary summary) {

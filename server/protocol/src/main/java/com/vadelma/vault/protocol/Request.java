@@ -29,7 +29,7 @@ public sealed interface Request {
       DATA,
       /** Small batches of the write-ahead log. Clients wait for them; deleted after seconds. */
       LOG,
-      /** Bulk writes of the write-ahead log's pads; deleted after seconds. */
+      /** Bulk writes that are deleted after seconds, such as the write-ahead log's pads. */
       LOG_PADS,
       /** The directory backup. Deletes of records wait for its small batches. */
       BACKUP;
@@ -82,6 +82,88 @@ public sealed interface Request {
     /** Creates a gateway's read. */
     public Get(List<Label> labels) {
       this(labels, Mode.IMMEDIATE);
+    }
+  }
+
+  /**
+   * Reads selected slots of items. Slot {@code i} of an item starts at byte {@code i * slotBytes}.
+   * Answered with {@link Response.Slots}. The node verifies no checksum, so the caller must
+   * authenticate each slot. Nobody modifies the arrays after the construction.
+   *
+   * @param labelWords {@link Label#high} and {@link Label#low} of each item. The labels are
+   *     strictly ascending, so that their order shows nothing.
+   * @param masks one per item, not zero; bit {@code i} selects slot {@code i}
+   */
+  record GetSlots(long[] labelWords, short[] masks, int slotBytes, TrafficClass trafficClass)
+      implements Request {
+    public static final int SLOTS_PER_ITEM = Short.SIZE;
+    public static final int MAX_ITEM_COUNT = 16_384;
+    public static final int MAX_SLOT_BYTES = 4096;
+
+    /** The limit on the total size of the selected slots. */
+    public static final int MAX_SELECTED_BYTES = 8 << 20;
+
+    public GetSlots {
+      if (masks.length > MAX_ITEM_COUNT || labelWords.length != 2 * masks.length) {
+        throw new IllegalArgumentException(
+            "%d label words and %d masks are not 0 to %d items"
+                .formatted(labelWords.length, masks.length, MAX_ITEM_COUNT));
+      }
+      long selectedBytes = (long) countSlots(masks) * slotBytes;
+      if (slotBytes < 1 || slotBytes > MAX_SLOT_BYTES || selectedBytes > MAX_SELECTED_BYTES) {
+        throw new IllegalArgumentException(
+            "slotBytes is %d and the masks select %d bytes; the limits are 1 to %d, and %d"
+                .formatted(slotBytes, selectedBytes, MAX_SLOT_BYTES, MAX_SELECTED_BYTES));
+      }
+      for (int index = 0; index < masks.length; index++) {
+        if (masks[index] == 0) {
+          throw new IllegalArgumentException("the mask of item " + index + " is zero");
+        }
+        if (index > 0
+            && getLabel(labelWords, index - 1).compareTo(getLabel(labelWords, index)) >= 0) {
+          throw new IllegalArgumentException(
+              "the label of item " + index + " is not above the previous one");
+        }
+      }
+    }
+
+    public int getItemCount() {
+      return masks.length;
+    }
+
+    public Label getLabel(int index) {
+      return getLabel(labelWords, index);
+    }
+
+    private static Label getLabel(long[] labelWords, int index) {
+      return new Label(labelWords[2 * index], labelWords[2 * index + 1]);
+    }
+
+    public List<Label> listLabels() {
+      return IntStream.range(0, masks.length).mapToObj(this::getLabel).toList();
+    }
+
+    /** Returns the mask of item {@code index} as an unsigned value. */
+    public int getMask(int index) {
+      return Short.toUnsignedInt(masks[index]);
+    }
+
+    /** Returns the size below which item {@code index} lacks a selected slot. */
+    public int getMinItemBytes(int index) {
+      return (Integer.SIZE - Integer.numberOfLeadingZeros(getMask(index))) * slotBytes;
+    }
+
+    /** Returns the size of the reply's buffer. */
+    public int countSelectedBytes() {
+      return countSlots(masks) * slotBytes;
+    }
+
+    private static int countSlots(short[] masks) {
+      int slotCount = 0;
+      for (short mask : masks) {
+        slotCount += Integer.bitCount(Short.toUnsignedInt(mask));
+      }
+      return slotCount;
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.List;
  *                  | list of batches
  * 9 ListErasureTokens: empty
  * 10 Repair that requires agreement: as 7
+ * 11 GetSlots:   traffic class (1) | slot bytes (4) | list of [label (16) | mask (2)]
  * peer:          name | host | port (2)
  * batch:         width (1) | list of share labels (16) | list of parity labels (16)
  *                | length (4) | digest
@@ -42,8 +43,10 @@ public final class RequestCodec {
   private static final int REPAIR_STRIPES = 8;
   private static final int LIST_ERASURE_TOKENS = 9;
   private static final int REPAIR_WITH_AGREEMENT = 10;
+  private static final int GET_SLOTS = 11;
 
   private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 36;
+  private static final int MASKED_LABEL_BYTES = Label.BYTES + Short.BYTES;
   private static final int MIN_SOURCE_BYTES = 4;
   private static final int MAX_SOURCE_BYTES = 514;
   private static final int FIXED_BATCH_BYTES = 13;
@@ -56,6 +59,7 @@ public final class RequestCodec {
         + switch (request) {
           case Request.Put put -> put.labels().size() * Label.BYTES + put.shares().length;
           case Request.Get get -> get.labels().size() * Label.BYTES;
+          case Request.GetSlots get -> get.getItemCount() * MASKED_LABEL_BYTES;
           case Request.Delete delete -> delete.extents().size() * Label.BYTES;
           case Request.Repair repair -> repair.sources().size() * MAX_SOURCE_BYTES;
           case Request.RepairStripes repair ->
@@ -75,11 +79,10 @@ public final class RequestCodec {
     WireFormat.startFrame(frame, requestId);
     switch (request) {
       case Request.Put put -> {
-        writeLabel(frame.writeByte(PUT).writeLong(put.owner()), put.extent());
-        writeLabels(frame, put.labels());
-        frame.writeInt(put.shares().length).writeBytes(put.shares());
-        frame.writeByte(put.stream().ordinal()).writeMedium(0);
+        writePutPrefix(frame, put, put.shares().length);
+        writePutSuffix(frame.writeBytes(put.shares()), put);
       }
+      case Request.GetSlots get -> writeGetSlots(frame, get);
       case Request.Get get -> {
         writeLabels(frame.writeByte(GET), get.labels());
         frame.writeByte(get.mode().ordinal());
@@ -100,10 +103,55 @@ public final class RequestCodec {
     return WireFormat.finishFrame(frame);
   }
 
+  /** Like {@link #encode}, with {@code items} as the shares. It takes them over without a copy. */
+  static ByteBuf encodePut(
+      ByteBufAllocator allocator, long requestId, Request.Put put, ByteBuf items) {
+    ByteBuf prefix = allocator.ioBuffer(estimateFrameBytes(put));
+    WireFormat.startFrame(prefix, requestId);
+    writePutPrefix(prefix, put, items.readableBytes());
+    ByteBuf suffix = writePutSuffix(allocator.ioBuffer(Integer.BYTES), put);
+    return WireFormat.finishFrame(
+        allocator.compositeDirectBuffer().addComponents(true, prefix, items, suffix));
+  }
+
+  private static void writePutPrefix(ByteBuf frame, Request.Put put, int byteCount) {
+    writeLabel(frame.writeByte(PUT).writeLong(put.owner()), put.extent());
+    writeLabels(frame, put.labels());
+    frame.writeInt(byteCount);
+  }
+
+  private static ByteBuf writePutSuffix(ByteBuf frame, Request.Put put) {
+    return frame.writeByte(put.stream().ordinal()).writeMedium(0);
+  }
+
+  private static void writeGetSlots(ByteBuf frame, Request.GetSlots get) {
+    frame.writeByte(GET_SLOTS).writeByte(get.trafficClass().ordinal());
+    frame.writeInt(get.slotBytes()).writeInt(get.getItemCount());
+    long[] labelWords = get.labelWords();
+    for (int index = 0; index < get.getItemCount(); index++) {
+      frame.writeLong(labelWords[2 * index]).writeLong(labelWords[2 * index + 1]);
+      frame.writeShort(get.getMask(index));
+    }
+  }
+
+  private static Request.GetSlots readGetSlots(ByteBuf frame) {
+    TrafficClass trafficClass = readEnum(frame, TrafficClass.values(), "traffic class");
+    int slotBytes = frame.readInt();
+    short[] masks = new short[WireFormat.readCount(frame, MASKED_LABEL_BYTES)];
+    long[] labelWords = new long[2 * masks.length];
+    for (int index = 0; index < masks.length; index++) {
+      labelWords[2 * index] = frame.readLong();
+      labelWords[2 * index + 1] = frame.readLong();
+      masks[index] = frame.readShort();
+    }
+    return new Request.GetSlots(labelWords, masks, slotBytes, trafficClass);
+  }
+
   /**
    * Reads what follows the request id.
    *
    * @throws CorruptedFrameException or IndexOutOfBoundsException if the frame is malformed
+   * @throws IllegalArgumentException if the frame is well-formed, but its fields exceed a limit
    */
   public static Request decode(ByteBuf frame) {
     int type = frame.readUnsignedByte();
@@ -113,6 +161,7 @@ public final class RequestCodec {
           case GET ->
               new Request.Get(
                   readLabels(frame), readEnum(frame, Request.Get.Mode.values(), "get mode"));
+          case GET_SLOTS -> readGetSlots(frame);
           case PROBE -> new Request.Probe();
           case DELETE -> new Request.Delete(readLabels(frame));
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());

@@ -1,10 +1,20 @@
 package com.vadelma.vault.protocol;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A storage node's answer to a {@link Request}. Its contents are untrusted. */
 public sealed interface Response {
+  /** Returns this response, or an equal one that stays valid after the callback. */
+  default Response detachFromBuffer() {
+    return this;
+  }
+
   /** An answer that the node itself sent. */
   sealed interface Reply extends Response {
     NodeState state();
@@ -40,6 +50,47 @@ public sealed interface Response {
    * The shares in the order of the requested labels; null where missing or failing its checksum.
    */
   record Shares(NodeState state, List<byte @Nullable []> shares) implements Reply {}
+
+  /**
+   * The answer to {@link Request.GetSlots}.
+   *
+   * @param missingItems the indexes of the items that are absent, unreadable or too short
+   * @param slots every selected slot, by item and then by ascending bit, from index 0. A missing
+   *     item's slots are zeros. The callback borrows the buffer: to use it later, retain and
+   *     release it, or call {@link #detachFromBuffer}.
+   */
+  record Slots(NodeState state, BitSet missingItems, ByteBuf slots) implements Reply {
+    /** Creates a reply that needs no release. */
+    public Slots(NodeState state, BitSet missingItems, byte[] slots) {
+      this(state, missingItems, Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(slots)));
+    }
+
+    /** Answers {@code get} from whole {@code items}, which gives null for an absent one. */
+    public static Slots selectSlots(
+        NodeState state, Request.GetSlots get, Function<Label, byte @Nullable []> items) {
+      var missingItems = new BitSet();
+      byte[] slots = new byte[get.countSelectedBytes()];
+      int offset = 0;
+      for (int index = 0; index < get.getItemCount(); index++) {
+        byte[] item = items.apply(get.getLabel(index));
+        for (int mask = get.getMask(index); mask != 0; mask &= mask - 1) {
+          if (item == null || item.length < get.getMinItemBytes(index)) {
+            missingItems.set(index);
+          } else {
+            int itemOffset = Integer.numberOfTrailingZeros(mask) * get.slotBytes();
+            System.arraycopy(item, itemOffset, slots, offset, get.slotBytes());
+          }
+          offset += get.slotBytes();
+        }
+      }
+      return new Slots(state, missingItems, slots);
+    }
+
+    @Override
+    public Slots detachFromBuffer() {
+      return new Slots(state, missingItems, ByteBufUtil.getBytes(slots, 0, slots.writerIndex()));
+    }
+  }
 
   /** The extents of one owner. */
   record Extents(NodeState state, List<ExtentSummary> extents) implements Reply {}

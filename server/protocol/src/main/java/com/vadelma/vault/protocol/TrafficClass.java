@@ -13,11 +13,16 @@ public enum TrafficClass {
   /** Larger gets come from a sweep, a refill or a recovery, or carry a large record. */
   static final int MAX_INTERACTIVE_GET_LABELS = 32;
 
+  static TrafficClass of(Request.Put.Stream stream) {
+    return stream == Request.Put.Stream.LOG ? INTERACTIVE : BULK;
+  }
+
   public static TrafficClass of(Request request) {
     boolean isInteractive =
         switch (request) {
           case Request.Probe _ -> true;
-          case Request.Put put -> put.stream() == Request.Put.Stream.LOG;
+          case Request.Put put -> of(put.stream()) == INTERACTIVE;
+          case Request.GetSlots get -> get.trafficClass() == INTERACTIVE;
           case Request.Get get ->
               get.mode() == Request.Get.Mode.IMMEDIATE
                   && get.labels().size() <= MAX_INTERACTIVE_GET_LABELS;

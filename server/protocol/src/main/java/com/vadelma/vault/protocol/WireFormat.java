@@ -26,8 +26,8 @@ public final class WireFormat {
   /** The largest frame, length field included. */
   public static final int MAX_FRAME_BYTES = 32 << 20;
 
-  /** The largest share. */
-  public static final int MAX_SHARE_BYTES = 128 << 10;
+  /** The largest share or item. */
+  public static final int MAX_SHARE_BYTES = 512 << 10;
 
   static final int HEADER_BYTES = 14;
 

@@ -83,7 +83,13 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       }
       return;
     }
-    Request request = RequestCodec.decode(frame);
+    Request request;
+    try {
+      request = RequestCodec.decode(frame);
+    } catch (IllegalArgumentException e) {
+      sendReply(context, requestId, service.createReply("invalid request: " + e.getMessage()));
+      return;
+    }
     TrafficClass trafficClass = ReleaseHandshake.findTrafficClass(requestId);
     if (isFirstFrame && trafficClass != null && request instanceof Request.Probe) {
       answerHandshake(context.channel(), trafficClass);

@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +47,10 @@ final class RequestLog implements Closeable {
       int bytes,
       @Nullable String extent,
       @Nullable String owner,
-      @Nullable String stream) {}
+      @Nullable String stream,
+      @Nullable Integer mask,
+      @Nullable Integer slotBytes,
+      @Nullable String trafficClass) {}
 
   RequestLog(Path file, ToIntFunction<Label> storedShareBytes) throws IOException {
     DurableFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
@@ -65,6 +69,11 @@ final class RequestLog implements Closeable {
     batch++;
     long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     String id = HexFormat.of().toHexDigits(requestId);
+    Integer slotBytes = request instanceof Request.GetSlots get ? get.slotBytes() : null;
+    String trafficClass =
+        request instanceof Request.GetSlots get
+            ? get.trafficClass().name().toLowerCase(Locale.ROOT)
+            : null;
     var lines = new ByteArrayOutputStream();
     for (Item item : items) {
       String label = item.label().toString();
@@ -81,7 +90,10 @@ final class RequestLog implements Closeable {
                   item.bytes(),
                   item.extent(),
                   item.owner(),
-                  item.stream())));
+                  item.stream(),
+                  item.mask(),
+                  slotBytes,
+                  trafficClass)));
       lines.write('\n');
     }
     try {
@@ -106,7 +118,13 @@ final class RequestLog implements Closeable {
       int bytes,
       @Nullable String extent,
       @Nullable String owner,
-      @Nullable String stream) {}
+      @Nullable String stream,
+      @Nullable Integer mask) {}
+
+  private static Item createSlotsItem(Request.GetSlots get, int index) {
+    int byteCount = Integer.bitCount(get.getMask(index)) * get.slotBytes();
+    return new Item("get", get.getLabel(index), byteCount, null, null, null, get.getMask(index));
+  }
 
   private static List<Item> listPutItems(Request.Put put) {
     int shareBytes = put.shares().length / Math.max(1, put.labels().size());
@@ -114,7 +132,7 @@ final class RequestLog implements Closeable {
     String ownerHex = HexFormat.of().toHexDigits(put.owner());
     String stream = put.stream().name().toLowerCase(Locale.ROOT);
     return put.labels().stream()
-        .map(label -> new Item("put", label, shareBytes, extentHex, ownerHex, stream))
+        .map(label -> new Item("put", label, shareBytes, extentHex, ownerHex, stream, null))
         .toList();
   }
 
@@ -125,11 +143,16 @@ final class RequestLog implements Closeable {
           get.labels().stream()
               .map(
                   label ->
-                      new Item("get", label, storedShareBytes.applyAsInt(label), null, null, null))
+                      new Item(
+                          "get", label, storedShareBytes.applyAsInt(label), null, null, null, null))
+              .toList();
+      case Request.GetSlots get ->
+          IntStream.range(0, get.getItemCount())
+              .mapToObj(index -> createSlotsItem(get, index))
               .toList();
       case Request.Delete delete ->
           delete.extents().stream()
-              .map(extent -> new Item("delete", extent, 0, extent.toString(), null, null))
+              .map(extent -> new Item("delete", extent, 0, extent.toString(), null, null, null))
               .toList();
       default -> List.of();
     };

@@ -71,6 +71,13 @@ public final class StorageService implements Closeable {
       case Request.Put put ->
           writers.getWriter(put.stream()).appendDurablyOnSchedule(new Append(put, null, complete));
       case Request.Get get -> getHandler.handleGet(get, reply);
+      case Request.GetSlots get ->
+          environment
+              .readers()
+              .execute(
+                  () ->
+                      reply.accept(
+                          Response.Slots.selectSlots(getState(), get, catalog::readShare)));
       case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
       case Request.ListExtents list -> replyAfterAppends(reply, () -> listExtents(list.owner()));
       case Request.ListLabels list ->

@@ -11,9 +11,11 @@ final class Zeros {
 
   private Zeros() {}
 
-  /** Appends {@code byteCount} zeros, at most 256 KiB, to {@code buffer}. */
+  /** Appends {@code byteCount} zeros to {@code buffer}. */
   static void appendZeros(ByteBuffer buffer, int byteCount) {
-    buffer.put(ZEROS.slice(0, byteCount));
+    for (int remainingBytes = byteCount; remainingBytes > 0; remainingBytes -= MAX_WRITE_BYTES) {
+      buffer.put(ZEROS.slice(0, Math.min(remainingBytes, MAX_WRITE_BYTES)));
+    }
   }
 
   /** Syncs every megabyte, so that group commits do not queue behind a long burst. */

@@ -55,6 +55,9 @@ public final class MemoryProviders implements StorageTransport {
           get.labels().forEach(label -> found.add(shares.get(label)));
           return new Response.Shares(NODE_STATE, found);
         }
+        case Request.GetSlots get -> {
+          return Response.Slots.selectSlots(NODE_STATE, get, shares::get);
+        }
         case Request.ListExtents _ -> {
           var summaries = new ArrayList<Response.ExtentSummary>();
           extents.forEach((label, extent) -> summaries.add(extent.createSummary(label)));

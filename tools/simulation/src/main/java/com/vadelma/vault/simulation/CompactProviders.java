@@ -143,6 +143,9 @@ final class CompactProviders implements StorageTransport {
         get.labels().forEach(label -> pieces.add(readPiece(provider, label)));
         return new Response.Shares(state, pieces);
       }
+      case Request.GetSlots get -> {
+        return Response.Slots.selectSlots(state, get, label -> readPiece(provider, label));
+      }
       case Request.ListExtents _ -> {
         return new Response.Extents(state, listExtents(node));
       }

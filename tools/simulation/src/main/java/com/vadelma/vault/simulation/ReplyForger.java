@@ -8,6 +8,7 @@ import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.protocol.Response.Reply;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -69,16 +70,27 @@ final class ReplyForger {
     } else if (lies.contains(Lie.FALSE_FORGERY_REPORTS)
         && (request instanceof Request.Repair || request instanceof Request.RepairStripes)) {
       return new Response.Rejected(state, Request.Repair.SOURCES_DISAGREE);
-    } else if (lies.contains(Lie.REJECTED_GETS) && request instanceof Request.Get) {
+    } else if (lies.contains(Lie.REJECTED_GETS)
+        && (request instanceof Request.Get || request instanceof Request.GetSlots)) {
       return new Response.Rejected(state, "overloaded");
     }
     return switch (reply) {
       case Response.Done _ -> new Response.Done(state);
       case Response.Rejected rejected -> new Response.Rejected(state, rejected.reason());
       case Response.Shares shares -> new Response.Shares(state, forgeShares(shares.shares()));
+      case Response.Slots slots -> forgeSlots(state, slots);
       case Response.Extents listing -> new Response.Extents(state, forgeExtents(listing.extents()));
       case Response.Labels listing -> new Response.Labels(state, forgeLabels(listing.labels()));
     };
+  }
+
+  private Reply forgeSlots(NodeState state, Response.Slots slots) {
+    if (!lies.contains(Lie.INVENTED_SHARES)) {
+      return new Response.Slots(state, slots.missingItems(), slots.slots());
+    }
+    byte[] inventedSlots = new byte[slots.slots().writerIndex()];
+    random.nextBytes(inventedSlots);
+    return new Response.Slots(state, new BitSet(), inventedSlots);
   }
 
   private NodeState forgeState(NodeState state) {

@@ -294,7 +294,7 @@ final class SimulatedStorageNode implements SimulatedNode {
                       && reply instanceof Response.Shares shares) {
                     shares.shares().stream().filter(Objects::nonNull).forEach(this::alterShare);
                   }
-                  callback.accept(removeWithheldShare(request, reply));
+                  callback.accept(removeWithheldShare(request, reply).detachFromBuffer());
                 }));
   }
 

@@ -29,6 +29,7 @@ final class ProviderLies {
     }
     return switch (response) {
       case Response.Shares shares -> new Response.Shares(state, shares.shares());
+      case Response.Slots slots -> new Response.Slots(state, slots.missingItems(), slots.slots());
       case Response.Extents listing ->
           new Response.Extents(
               state,

@@ -63,6 +63,10 @@ final class ReadOnceProvider {
         get.labels().forEach(label -> shares.add(takeShare(decoder.decodeSlot(provider, label))));
         return new Response.Shares(NODE_STATE, shares);
       }
+      case Request.GetSlots get -> {
+        return Response.Slots.selectSlots(
+            NODE_STATE, get, label -> takeShare(decoder.decodeSlot(provider, label)));
+      }
       case Request.ListExtents _ -> {
         return new Response.Extents(NODE_STATE, List.copyOf(summaries.values()));
       }
