@@ -14,15 +14,15 @@ Release 0.3.0 stores each line byte for byte, and drops only a byte order mark, 
 
 ## Fix
 
-None. Import with 0.4.0, or export to a directory, with `--gzip` or with `--envelopes`, for an older release.
+Since 0.5.0, `export` writes no markers. `import` still removes those of 0.4.0.
 
 ## Test
 
-`StreamExportTest.firstLineOfPlainOutputIsExactlyItsRecord` is expected to fail.
+`StreamExportTest.eachLineOfPlainOutputIsExactlyItsRecord` and `concatenatedMarkedExportsAreImportedExactlyAndCheckedSeparately`.
 
 ## Cost
 
-None.
+A plain export that is cut between lines after it was written looks complete again.
 
 ## Attempts that failed
 
@@ -32,4 +32,5 @@ A CR at the end of the first line makes an export that is cut after that line eq
 A program then tried all 24,336 pairs of a prefix and a suffix of up to three spaces, tabs, CRs, LFs and byte order marks. The `LineReader` of release 0.3.0
 returned the exact record for 1,225 of them. Python's `json.loads` accepted every line of only two: the bare record with LF, and with CRLF.
 Both are complete files of one record, so neither can mark an export that is cut after its first line. Longer markers add nothing, since 0.3.0 keeps all other bytes of a line.
-A fix must therefore break other readers, or accept a truncated export. Both are worse than the white space.
+A fix must therefore break other readers, or accept a truncated export. Release 0.4.0 judged both worse than the white space. That was wrong:
+the markers changed the bytes and hashes of two records for every reader that takes a line as the record, and gzip and directories already prove completeness.

@@ -14,6 +14,8 @@ Plain NDJSON has no trailer.
 
 ## Fix
 
+Release 0.5.0 [removed this fix](N-marker-in-old-import.md) from `export`; `import` still checks the files of 0.4.0.
+
 The first line starts with a white-space marker, and only the last ends with CRLF (`StreamMarkers`). `import` removes both, and reports a start
 without an end. Input without the start marker, such as an export of an earlier release, is read as before. Output that is cut to no bytes
 still equals the export of an empty vault.

@@ -16,12 +16,12 @@ Zip readers take the last end record, and accept any bytes before that archive.
 
 `InputFiles` refuses an archive that does not start at offset 0, with exit code 2.
 
-Open, found by a model that tested this fix: if two zip64 archives have one size, the last one's locator points at the first one's end record, and both readers show only the first.
-Neither library tells where the central directory ends, so a fix needs a zip parser of our own. None was tried.
+A model that tested this fix found a second case: if two zip64 archives have one size, the last one's locator points at the first one's end record, and both readers show only the first.
+Neither library tells where the central directory ends. Since 0.5.0, `ZipChecks` reads the locator, and requires the record that it names to end where the locator starts.
 
 ## Test
 
-`ImportFormatsTest.concatenatedZipsAreRefused`. `concatenatedZip64ArchivesOfOneSizeAreRefused` is expected to fail.
+`ImportFormatsTest.concatenatedZipsAreRefused` and `concatenatedZip64ArchivesOfOneSizeAreRefused`.
 
 ## Cost
 

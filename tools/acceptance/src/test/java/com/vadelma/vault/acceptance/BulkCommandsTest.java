@@ -256,6 +256,24 @@ class BulkCommandsTest {
   }
 
   @Test
+  void deletionOfAnIdWithATypoFailsUnlessItHasARecord() throws IOException {
+    String tokenOption = "--token-file=" + issueCredential("typo-eraser --rights=delete");
+    List<String> ids = List.of("typo/1", "typo/2 ", "typo/3 ");
+    ids.forEach(id -> cluster.client.put(id, new byte[1]));
+
+    cluster.runCli("delete", "typo/1 ", tokenOption).assertExitCode(3);
+    cluster
+        .runCli("typo/1 ".getBytes(UTF_8), "delete", "--ids-file=-", tokenOption)
+        .assertExitCode(1);
+    cluster.runCli("delete", "typo/2 ", tokenOption).assertSuccess();
+    cluster
+        .runCli("typo/3 \ntypo/absent".getBytes(UTF_8), "delete", "--ids-file=-", tokenOption)
+        .assertSuccess();
+
+    assertThat(cluster.client.getAll(ids)).containsOnlyKeys("typo/1");
+  }
+
+  @Test
   void upgradeCheckOfACurrentClusterHasNoNoteOnTheExportRight() throws IOException {
     issueCredential("upgrade-reader --rights=read");
 
@@ -410,9 +428,9 @@ class BulkCommandsTest {
     assertThat(
             cluster
                 .runCli(list.getBytes(UTF_8), "delete", "--ids-file=-", tokenOption)
-                .assertSuccess()
+                .assertExitCode(1)
                 .errorText())
-        .contains("deleted 50 records", "-:52: no record had this id");
+        .contains("deleted 50 records", "-:52: no record had this id, and it starts or ends with");
     assertThat(cluster.client.getAll(ids)).containsOnlyKeys(ids.subList(50, ids.size()));
     byte[] partlyForbidden = "north/1\nsouth/Basic/50".getBytes(UTF_8);
     assertThat(

@@ -115,9 +115,6 @@ public final class Exporter {
   /** Writes all readable records to {@code target}, which stays open. */
   public void exportToStream(OutputStream target) throws IOException, InterruptedException {
     var output = new LineWriter(target, gzip);
-    if (!gzip) {
-      output.enableMarkers();
-    }
     runTasks(
         partition -> {
           List<String> unreadable = copyPartition(partition, output);

@@ -11,16 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +55,7 @@ final class InputFiles implements Closeable {
     }
     try {
       archives.add(FileSystems.newFileSystem(argument));
-      checkUniqueNames(argument);
-      checkNoPrefix(argument);
+      ZipChecks.checkArchive(argument);
     } catch (ZipException | ProviderNotFoundException e) {
       throw new ConfigException(
           "the zip archive %s cannot be read (%s); unpack it, or replace it with an intact copy"
@@ -68,35 +63,6 @@ final class InputFiles implements Closeable {
           e);
     }
     addTree(argument, archives.getLast().getPath("/"));
-  }
-
-  /** The zip file system shows only one member for each normalized name. */
-  private static void checkUniqueNames(Path archive) throws IOException {
-    var names = new HashSet<Path>();
-    try (var zip = new ZipFile(archive.toFile())) {
-      for (ZipEntry member : Collections.list(zip.entries())) {
-        if (!member.isDirectory() && !names.add(Path.of("/", member.getName()))) {
-          throw new ConfigException(
-              "the zip archive %s has several members named %s; unpack them under different names"
-                  .formatted(archive, member.getName()));
-        }
-      }
-    }
-  }
-
-  /** Zip readers show only the last archive of a file, which may be a member of a truncated one. */
-  private static void checkNoPrefix(Path archive) throws IOException {
-    try (var zip =
-        org.apache.commons.compress.archivers.zip.ZipFile.builder()
-            .setPath(archive)
-            .setIgnoreLocalFileHeader(true)
-            .get()) {
-      if (zip.getFirstLocalFileHeaderOffset() > 0) {
-        throw new ZipException(
-            "%d bytes precede its last archive, so it is truncated or concatenated"
-                .formatted(zip.getFirstLocalFileHeaderOffset()));
-      }
-    }
   }
 
   private boolean isResumeFile(Path file) throws IOException {

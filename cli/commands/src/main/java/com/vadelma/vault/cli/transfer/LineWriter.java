@@ -6,7 +6,6 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.output.CloseShieldOutputStream;
-import org.apache.commons.lang3.ArrayUtils;
 
 /**
  * Writes JSON objects as lines, plain or gzip. Thread-safe.
@@ -19,7 +18,6 @@ final class LineWriter {
 
   private final OutputStream output;
   private byte[] withheldBytes = new byte[0];
-  private boolean hasMarkers;
 
   /** The caller closes {@code target}. */
   LineWriter(OutputStream target, boolean gzip) throws IOException {
@@ -27,11 +25,6 @@ final class LineWriter {
     output =
         new BufferedOutputStream(
             gzip ? new GZIPOutputStream(shielded, BUFFER_BYTES) : shielded, BUFFER_BYTES);
-  }
-
-  /** Adds the {@link StreamMarkers}. Call it before the first line. */
-  synchronized void enableMarkers() {
-    hasMarkers = true;
   }
 
   /** Writes {@code line}, which is one JSON object without a line ending. */
@@ -42,19 +35,15 @@ final class LineWriter {
     }
     // Writes the withheld end of the previous line and the start of this one in one call. The
     // buffer is flushed only between calls, so the output never ends with a complete line.
-    byte[] prefix = hasMarkers && withheldBytes.length == 0 ? StreamMarkers.START : withheldBytes;
-    byte[] bytes = Arrays.copyOf(prefix, prefix.length + braceIndex);
-    System.arraycopy(line, 0, bytes, prefix.length, braceIndex);
+    byte[] bytes = Arrays.copyOf(withheldBytes, withheldBytes.length + braceIndex);
+    System.arraycopy(line, 0, bytes, withheldBytes.length, braceIndex);
     output.write(bytes);
     withheldBytes = Arrays.copyOfRange(line, braceIndex, line.length + 1);
     withheldBytes[withheldBytes.length - 1] = '\n';
   }
 
   synchronized void finishOutput() throws IOException {
-    output.write(
-        hasMarkers && withheldBytes.length > 0
-            ? ArrayUtils.insert(withheldBytes.length - 1, withheldBytes, (byte) '\r')
-            : withheldBytes);
+    output.write(withheldBytes);
     output.close();
   }
 }

@@ -12,10 +12,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Deletes the records whose ids a file lists, one on each line. */
 public final class ListDeleter {
@@ -23,6 +23,10 @@ public final class ListDeleter {
 
   /** The first line of each id. */
   private final Map<String, Long> lineNumbers = new LinkedHashMap<>();
+
+  private final Map<Long, String> absentLines = new ConcurrentSkipListMap<>();
+  private final Map<Long, String> typoLines = new ConcurrentSkipListMap<>();
+  private final Map<Long, String> forbiddenLines = new ConcurrentSkipListMap<>();
 
   /** Reads the whole list, and throws ConfigException if any line is not an id. */
   public ListDeleter(Path file) throws IOException {
@@ -56,56 +60,87 @@ public final class ListDeleter {
 
   /**
    * Deletes every id, and names the lines that had no record, since those may be misspelt. Returns
-   * the number of ids that the credential may not delete.
+   * the number of ids that the credential may not delete, or that have a typo and no record.
    */
   public int deleteRecords(BulkClient client, PrintStream messages) {
     var progress = new Progress(messages, "deleted");
-    Set<Long> absentLines = new ConcurrentSkipListSet<>();
-    Set<Long> forbiddenLines = new ConcurrentSkipListSet<>();
     var window = new OperationWindow();
     try {
       lineNumbers.forEach(
-          (id, lineNumber) ->
-              window.addOperation(
-                  BulkClient.handleRefusal(
-                      deleteRecord(client, id)
-                          .thenApply(
-                              wasAbsent ->
-                                  wasAbsent ? absentLines.add(lineNumber) : progress.countRecord()),
-                      403,
-                      () -> forbiddenLines.add(lineNumber)),
-                  0));
+          (id, lineNumber) -> window.addOperation(deleteLine(client, id, lineNumber, progress), 0));
       window.awaitAll();
     } catch (CompletionException e) {
       throw new IncompleteRunException(
           "a part of the list may be deleted; run the same command again", e);
     } finally {
-      printLines(absentLines, "no record had this id; ids are compared byte for byte", messages);
-      printLines(
-          forbiddenLines, "not deleted; check the credential's rights and id prefix", messages);
+      printLines(absentLines, messages);
+      printLines(typoLines, messages);
+      printLines(forbiddenLines, messages);
       progress.printLine(
-          Importer.describeCount("ids without a record", absentLines.size())
+          Importer.describeCount("ids without a record", absentLines.size() + typoLines.size())
+              + Importer.describeCount("probable typos among them", typoLines.size())
               + Importer.describeCount("refused ids", forbiddenLines.size()));
     }
-    return forbiddenLines.size();
+    return typoLines.size() + forbiddenLines.size();
   }
 
-  private void printLines(Set<Long> lines, String message, PrintStream messages) {
-    lines.stream()
+  private CompletableFuture<?> deleteLine(
+      BulkClient client, String id, long lineNumber, Progress progress) {
+    Optional<String> typo = IdTypos.findTypo(id);
+    CompletableFuture<?> deletion =
+        (typo.isPresent() ? deleteAndCheckAbsence(client, id) : checkAbsenceAndDelete(client, id))
+            .thenAccept(
+                wasAbsent -> {
+                  if (!wasAbsent) {
+                    progress.countRecord();
+                  } else if (typo.isPresent()) {
+                    typoLines.put(lineNumber, describeTypo(typo.get()));
+                  } else {
+                    absentLines.put(
+                        lineNumber, "no record had this id; ids are compared byte for byte");
+                  }
+                });
+    return BulkClient.handleRefusal(
+        deletion,
+        403,
+        () ->
+            forbiddenLines.put(
+                lineNumber, "not deleted; check the credential's rights and id prefix"));
+  }
+
+  /** Returns the message for an id that has {@code typo} and no record. */
+  public static String describeTypo(String typo) {
+    return "no record had this id, and " + typo + "; correct it, and delete again";
+  }
+
+  private void printLines(Map<Long, String> messagesByLine, PrintStream messages) {
+    messagesByLine.entrySet().stream()
         .limit(Importer.DEFAULT_MAX_MESSAGE_COUNT)
-        .forEach(lineNumber -> messages.println(file + ":" + lineNumber + ": " + message));
+        .forEach(line -> messages.println(file + ":" + line.getKey() + ": " + line.getValue()));
   }
 
   /**
    * Returns whether the record is known to have been absent, which needs the read right. It deletes
    * an absent record too, because {@code restore} honours the audit entry.
    */
-  private static CompletableFuture<Boolean> deleteRecord(BulkClient client, String id) {
+  private static CompletableFuture<Boolean> checkAbsenceAndDelete(BulkClient client, String id) {
     return client
         .submitOperation(vault -> vault.getEtagAsync(id))
         .handle((etag, failure) -> failure == null && etag.isEmpty())
         .thenCompose(
             wasAbsent ->
                 client.deleteRecord(id, WriteOptions.UNCONDITIONAL).thenApply(_ -> wasAbsent));
+  }
+
+  /** Like {@link #checkAbsenceAndDelete}, but needs no read right, and two writes if absent. */
+  private static CompletableFuture<Boolean> deleteAndCheckAbsence(BulkClient client, String id) {
+    return client
+        .deleteRecord(id, WriteOptions.ifMatch("*"))
+        .thenApply(_ -> false)
+        .exceptionallyCompose(
+            failure ->
+                BulkClient.isRefusal(failure, 412)
+                    ? client.deleteRecord(id, WriteOptions.UNCONDITIONAL).thenApply(_ -> true)
+                    : CompletableFuture.failedFuture(failure));
   }
 }

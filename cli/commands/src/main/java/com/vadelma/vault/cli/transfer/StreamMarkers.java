@@ -5,14 +5,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.Arrays;
 
 /**
- * Marks the first and last line of an uncompressed stream export, so that an import detects a
- * truncation between lines. Both markers are white space, which JSON parsers ignore.
+ * The white space with which release 0.4.0 marked the first and last line of an uncompressed stream
+ * export. An import removes it, and detects a truncation between the lines of such a file.
  *
  * <p>The first line starts with {@link #START}, and only the last ends with CRLF. An exported line
  * starts with a brace and holds no CR, so neither marker can be part of a record.
  */
 final class StreamMarkers {
-  static final byte[] START = "\t \t  \t ".getBytes(US_ASCII);
+  private static final byte[] START = "\t \t  \t ".getBytes(US_ASCII);
 
   private StreamMarkers() {}
 

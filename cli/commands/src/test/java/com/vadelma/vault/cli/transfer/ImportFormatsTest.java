@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.vadelma.vault.common.ConfigException;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -312,7 +311,6 @@ class ImportFormatsTest {
 
   /** The last zip64 locator has an absolute offset, which then hits the first archive's record. */
   @Test
-  @ExpectedFailure(issue = "N-zip-with-prefix", message = "the import of two zip64 archives")
   void concatenatedZip64ArchivesOfOneSizeAreRefused() throws IOException {
     var content = new ByteArrayOutputStream();
     for (String name : List.of("a.ndjson", "b.ndjson")) {
@@ -324,6 +322,7 @@ class ImportFormatsTest {
         output.closeArchiveEntry();
       }
       content.write(Files.readAllBytes(part));
+      assertThat(importer.importFiles(part)).isZero();
     }
     Path archive = Files.write(directory.resolve("all.zip"), content.toByteArray());
 

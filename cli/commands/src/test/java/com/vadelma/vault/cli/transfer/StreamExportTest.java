@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.sun.management.ThreadMXBean;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
@@ -16,7 +15,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,15 +53,9 @@ class StreamExportTest {
     assertThat(importer.getMessages()).contains("its export could not read");
   }
 
-  @Test
-  void importReportsPlainOutputThatIsTruncatedAtALineEnd() throws Exception {
-    String output =
-        exportPartition(ENVELOPE + ENVELOPE.replace("\"a\"", "\"b\"") + END_LINE.formatted(2));
-    Path truncated =
-        Files.writeString(
-            directory.resolve("backup"), output.substring(0, output.indexOf('\n') + 1));
-
-    assertThat(importer.importFiles(truncated)).as("rejections of a truncated export").isOne();
+  /** Returns the plain output of release 0.4.0, which marked its first and last line. */
+  private static String formatMarkedExport() {
+    return "\t \t  \t " + String.join("\n", RESOURCES.values()) + "\r\n";
   }
 
   private String exportResources() throws Exception {
@@ -78,8 +70,8 @@ class StreamExportTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"backup", "backup.json", "backup.ndjson"})
-  void everyTruncationWithinTheRecordsIsReported(String fileName) throws Exception {
-    String output = exportResources();
+  void everyTruncationOfAMarkedExportIsReported(String fileName) throws Exception {
+    String output = formatMarkedExport();
     Path file = directory.resolve(fileName);
 
     for (int length = output.indexOf('{') + 1; length < output.length() - 2; length++) {
@@ -90,8 +82,8 @@ class StreamExportTest {
   }
 
   @Test
-  void concatenatedExportsAreImportedExactlyAndCheckedSeparately() throws Exception {
-    String output = exportResources();
+  void concatenatedMarkedExportsAreImportedExactlyAndCheckedSeparately() throws Exception {
+    String output = formatMarkedExport();
     Path file = directory.resolve("backup");
 
     assertThat(importer.importFiles(Files.writeString(file, output + output))).isZero();
@@ -101,9 +93,10 @@ class StreamExportTest {
   }
 
   @Test
-  void outputWithoutMarkersAsOfRelease030IsImportedExactly() throws Exception {
-    String output = String.join("\n", RESOURCES.values()) + "\n";
+  void eachLineOfPlainOutputIsExactlyItsRecord() throws Exception {
+    String output = exportResources();
 
+    assertThat(output).isEqualTo(String.join("\n", RESOURCES.values()) + "\n");
     assertThat(importer.importFiles(Files.writeString(directory.resolve("backup"), output)))
         .isZero();
     assertThat(importer.records).isEqualTo(RESOURCES);
@@ -163,16 +156,5 @@ class StreamExportTest {
 
       assertThat(parser.nextFieldName()).isEqualTo("a").isNotSameAs(outerKey);
     }
-  }
-
-  /** Release 0.3.0 stores each line as {@link LineReader} returns it. */
-  @Test
-  @ExpectedFailure(issue = "N-marker-in-old-import", message = "the record that 0.3.0 imports")
-  void firstLineOfPlainOutputIsExactlyItsRecord() throws Exception {
-    byte[] line = new LineReader(openText(exportResources())).readLine();
-
-    assertThat(new String(Objects.requireNonNull(line), UTF_8))
-        .as("the record that 0.3.0 imports")
-        .isIn(RESOURCES.values());
   }
 }
