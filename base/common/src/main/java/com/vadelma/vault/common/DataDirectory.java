@@ -1,5 +1,8 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.vadelma.vault.common.ShardSettings.Engine;
+import com.vadelma.vault.common.ShardSettings.PadFormat;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -7,8 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's exclusive hold on its data directory.
@@ -30,7 +35,20 @@ public final class DataDirectory implements AutoCloseable {
   private final List<FileIdentity> ownerFiles = new ArrayList<>();
   private boolean wasEmpty;
 
-  private record Identity(int formatVersion, String clusterId, String nodeName) {}
+  /** Only the gateways of the oblivious engine have {@code obliviousPadFormat}. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record Identity(
+      int formatVersion,
+      String clusterId,
+      String nodeName,
+      @Nullable PadFormat obliviousPadFormat) {
+    String describeSettings() {
+      return "engine = %s and pad_format = %s"
+          .formatted(
+              obliviousPadFormat == null ? Engine.PAGED : Engine.OBLIVIOUS,
+              Objects.requireNonNullElse(obliviousPadFormat, PadFormat.FULL));
+    }
+  }
 
   private DataDirectory(Path path, FileChannel lockChannel) {
     this.path = path;
@@ -45,6 +63,19 @@ public final class DataDirectory implements AutoCloseable {
    */
   public static DataDirectory open(Path directory, String clusterId, String nodeName)
       throws IOException {
+    return open(directory, new Identity(FORMAT_VERSION, clusterId, nodeName, null));
+  }
+
+  /** Opens a gateway's directory, and also refuses the data of another engine or pad format. */
+  public static DataDirectory open(GatewayConfig config) throws IOException {
+    ShardSettings settings = config.shardSettings();
+    PadFormat padFormat = settings.engine() == Engine.OBLIVIOUS ? settings.padFormat() : null;
+    return open(
+        config.dataDirectory(),
+        new Identity(FORMAT_VERSION, config.clusterId(), config.name(), padFormat));
+  }
+
+  private static DataDirectory open(Path directory, Identity identity) throws IOException {
     DurableFiles.createDirectories(directory);
     Path path = directory.toRealPath();
     if (!OPEN_DIRECTORIES.add(path)) {
@@ -65,7 +96,7 @@ public final class DataDirectory implements AutoCloseable {
         throw createInUseException(path);
       }
       Release.checkNoDowngrade(path);
-      opened.claimDirectory(new Identity(FORMAT_VERSION, clusterId, nodeName));
+      opened.claimDirectory(identity);
       Release.recordVersionDurably(path);
       PageCache.evictFiles(path, path.resolve(LOCK_FILE));
       opened.ownerFiles.add(FileIdentity.readFrom(path.resolve(LOCK_FILE)));
@@ -120,6 +151,12 @@ public final class DataDirectory implements AutoCloseable {
                   actual.clusterId(),
                   expected.nodeName(),
                   expected.clusterId()));
+    }
+    if (actual.obliviousPadFormat() != expected.obliviousPadFormat()) {
+      throw new ConfigException(
+          ("data directory %s was created with %s, but the bundle has %s; both are fixed when a"
+                  + " cluster is created, so restore gateway.json from the cluster's bundles")
+              .formatted(path, actual.describeSettings(), expected.describeSettings()));
     }
     if (actual.formatVersion() < FORMAT_VERSION) {
       Json.writeFileDurably(file, expected);

@@ -2,6 +2,10 @@ package com.vadelma.vault.common;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 
 /**
  * The operator's settings of a shard.
@@ -21,6 +25,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  *     two of parity, and otherwise 1. A new cluster cannot set it.
  * @param padPoolFraction the unused pads per provider, as a fraction of the pages that the sweep
  *     allows. Each 0.01 costs about 2% of disk space; see journal/unlinkability.md.
+ * @param engine fixed when the cluster is created
+ * @param padFormat fixed when the cluster is created
+ * @param dummyRatio the oblivious engine's pad period, as a multiple of the shard's block count.
+ *     Lower values save disk space and cost writes.
  */
 @JsonIgnoreProperties(ShardSettings.REMOVED_KEY)
 public record ShardSettings(
@@ -33,11 +41,61 @@ public record ShardSettings(
     @JsonProperty("relocation_floor") int minShufflePoolSize,
     int padSeedBytes,
     int dataPieces,
-    double padPoolFraction) {
+    double padPoolFraction,
+    Engine engine,
+    PadFormat padFormat,
+    Double dummyRatio) {
+  /** How a shard stores its records at the providers. */
+  public enum Engine {
+    /** Pages in a shuffle pool, as in releases 0.1.0 to 0.4.0. */
+    PAGED,
+    /** Blocks in arrays whose traffic does not depend on the records that clients use. */
+    OBLIVIOUS;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** What the three pad providers of the oblivious engine store for each block. */
+  public enum PadFormat {
+    FULL(1008),
+    /**
+     * The seed from which a gateway expands the pad. In a model, the providers then store 4.8 times
+     * the records' bytes instead of 19.8. It is not the default because the product's requirements
+     * ask for four shares of full length. Select it if disk space matters more than that; see
+     * journal/engine-ciphers.md.
+     */
+    SEED(PAD_SEED_BYTES);
+
+    private final int padBytes;
+
+    PadFormat(int padBytes) {
+      this.padBytes = padBytes;
+    }
+
+    /** Returns the length of a pad's slot before it is sealed. */
+    public int getPadBytes() {
+      return padBytes;
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The keys that the bundles of releases 0.1.0 to 0.4.0 lack, and that those releases refuse. */
+  public static final List<String> ENGINE_KEYS = List.of("engine", "pad_format", "dummy_ratio");
+
   /** A key that stored topologies and bundles may have. Its value has no effect. */
   public static final String REMOVED_KEY = "forward_writes";
 
   public static final double DEFAULT_PAD_POOL_FRACTION = 0.25;
+  public static final double DEFAULT_DUMMY_RATIO = 1.5;
   public static final int PAD_SEED_BYTES = 32;
   public static final int MAX_DATA_PIECES = 4;
   public static final int PARITY_PIECES = 2;
@@ -46,6 +104,15 @@ public record ShardSettings(
       new ShardSettings(3072, 2, 6000, 86_400, 60, 1024, 1000);
 
   public ShardSettings {
+    // A bundle may lack the ENGINE_KEYS.
+    engine = Objects.requireNonNullElse(engine, Engine.PAGED);
+    padFormat = Objects.requireNonNullElse(padFormat, PadFormat.FULL);
+    dummyRatio = Objects.requireNonNullElse(dummyRatio, DEFAULT_DUMMY_RATIO);
+    if (padFormat == PadFormat.SEED && engine != Engine.OBLIVIOUS) {
+      throw new IllegalArgumentException(
+          "the setting 'pad_format' is seed, which needs the oblivious engine; set it to full, or"
+              + " set 'engine' to oblivious");
+    }
     if (padSeedBytes != 0 && padSeedBytes != PAD_SEED_BYTES) {
       throw new IllegalArgumentException(
           "the setting 'pad_seed_bytes' is " + padSeedBytes + "; set it to 0 or " + PAD_SEED_BYTES);
@@ -87,6 +154,52 @@ public record ShardSettings(
         0,
         1,
         DEFAULT_PAD_POOL_FRACTION);
+  }
+
+  /** Creates settings of the paged engine. */
+  public ShardSettings(
+      int pageBytes,
+      double spaceFactor,
+      int roundDelayMicros,
+      long erasureDeadlineSeconds,
+      long nodeReplacementSeconds,
+      int minPadPoolSize,
+      int minShufflePoolSize,
+      int padSeedBytes,
+      int dataPieces,
+      double padPoolFraction) {
+    this(
+        pageBytes,
+        spaceFactor,
+        roundDelayMicros,
+        erasureDeadlineSeconds,
+        nodeReplacementSeconds,
+        minPadPoolSize,
+        minShufflePoolSize,
+        padSeedBytes,
+        dataPieces,
+        padPoolFraction,
+        Engine.PAGED,
+        PadFormat.FULL,
+        DEFAULT_DUMMY_RATIO);
+  }
+
+  /** Returns these settings for the oblivious engine. */
+  public ShardSettings withObliviousEngine(PadFormat newPadFormat) {
+    return new ShardSettings(
+        pageBytes,
+        spaceFactor,
+        roundDelayMicros,
+        erasureDeadlineSeconds,
+        nodeReplacementSeconds,
+        minPadPoolSize,
+        minShufflePoolSize,
+        padSeedBytes,
+        dataPieces,
+        padPoolFraction,
+        Engine.OBLIVIOUS,
+        newPadFormat,
+        dummyRatio);
   }
 
   /**

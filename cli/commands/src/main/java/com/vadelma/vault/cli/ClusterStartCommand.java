@@ -82,7 +82,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "A key of the topology's [settings] table, such as round_delay_micros=2000.")
-  private Map<String, BigDecimal> settings = new TreeMap<>();
+  private Map<String, String> settings = new TreeMap<>();
 
   @Option(
       names = "--postgresql",
@@ -95,7 +95,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (spaceFactor != null) {
-      settings.put("space_factor", spaceFactor);
+      settings.put("space_factor", spaceFactor.toString());
     }
     LocalClusterOptions options =
         new LocalClusterOptions()

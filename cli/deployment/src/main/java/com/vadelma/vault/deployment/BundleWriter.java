@@ -194,6 +194,10 @@ final class BundleWriter {
     ObjectNode config = Json.MAPPER.valueToTree(createGatewayConfig(gateway, wrapping));
     // Without this key, release 0.1.0 would ask for it instead of refusing the format_version.
     config.withObjectProperty("shard_settings").put(ShardSettings.REMOVED_KEY, 0);
+    if (settings.engine() == ShardSettings.Engine.PAGED) {
+      // A gateway that is not upgraded yet can still start from this bundle.
+      config.withObjectProperty("shard_settings").remove(ShardSettings.ENGINE_KEYS);
+    }
     Json.writeFileDurably(bundle.resolve(GatewayConfig.FILE_NAME), config);
     if (topology.keyring() == null) {
       // Deletes the copy of the passphrase that release 0.1.0 put into the bundle.

@@ -13,7 +13,6 @@ import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -205,7 +205,7 @@ public final class Deployment {
   /** Returns how {@link #writeBundles} would change the settings in a gateway's bundle. */
   public List<String> listSettingChanges(String gatewayName) {
     GatewayConfig config = GatewayConfig.load(getBundleDirectory(gatewayName));
-    Map<String, BigDecimal> actual = SettingsOverrides.of(config.shardSettings()).values();
+    var actual = new TreeMap<String, Object>(SettingsOverrides.of(config.shardSettings()).values());
     Topology topology = readTopology();
     ShardSettings expected =
         readState().getFixedSettings().merge(topology.resolveSettings()).toSettings();
@@ -214,7 +214,7 @@ public final class Deployment {
         .values()
         .forEach(
             (key, value) -> {
-              if (value.compareTo(actual.getOrDefault(key, value)) != 0) {
+              if (!SettingsOverrides.isSameValue(value, actual.getOrDefault(key, value))) {
                 changes.add("%s from %s to %s".formatted(key, actual.get(key), value));
               }
             });
@@ -317,6 +317,8 @@ public final class Deployment {
             settings.pageBytes(),
             settings.padSeedBytes(),
             settings.dataPieces(),
+            settings.engine(),
+            settings.padFormat(),
             topology.resolveShardCount(),
             topology.resolveReplicaCount(),
             nodeNames,
@@ -343,16 +345,13 @@ public final class Deployment {
     checkFixedKey("shards", shardCount, state.shardCount());
     checkAddresses(topology, state.membership());
     checkFixedKey("replicas", topology.resolveReplicaCount(), state.replicaCount());
-    Map<String, BigDecimal> requested = topology.resolveSettings().values();
+    var requested = new TreeMap<String, Object>(topology.resolveSettings().values());
     state
         .getFixedSettings()
         .values()
         .forEach(
             (key, fixed) ->
-                checkFixedKey(
-                    "settings." + key,
-                    requested.getOrDefault(key, fixed).intValue(),
-                    fixed.intValue()));
+                checkFixedKey("settings." + key, requested.getOrDefault(key, fixed), fixed));
   }
 
   private void checkAddresses(Topology topology, Membership committed) {
@@ -373,12 +372,12 @@ public final class Deployment {
             });
   }
 
-  private void checkFixedKey(String key, int actual, int expected) {
-    if (actual != expected) {
+  private void checkFixedKey(String key, Object actual, Object expected) {
+    if (!SettingsOverrides.isSameValue(actual, expected)) {
       throw new ConfigException(
           getTopologyFile(),
           key,
-          "is %d, but was fixed when the cluster was created; set it to %d"
+          "is %s, but was fixed when the cluster was created; set it to %s"
               .formatted(actual, expected));
     }
   }

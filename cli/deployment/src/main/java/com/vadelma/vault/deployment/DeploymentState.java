@@ -2,10 +2,12 @@ package com.vadelma.vault.deployment;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
-import java.math.BigDecimal;
+import com.vadelma.vault.common.ShardSettings.Engine;
+import com.vadelma.vault.common.ShardSettings.PadFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -21,22 +23,34 @@ record DeploymentState(
     int pageBytes,
     int padSeedBytes,
     int dataPieces,
+    Engine engine,
+    PadFormat padFormat,
     int shardCount,
     int replicaCount,
     List<String> storageNodeNames,
     Membership membership) {
   static final int FORMAT_VERSION = 2;
 
+  DeploymentState {
+    // The files of releases 0.1.0 to 0.4.0 lack these keys.
+    engine = Objects.requireNonNullElse(engine, Engine.PAGED);
+    padFormat = Objects.requireNonNullElse(padFormat, PadFormat.FULL);
+  }
+
   /** Returns the settings that were fixed at creation. They replace this release's defaults. */
   SettingsOverrides getFixedSettings() {
     return new SettingsOverrides(
         Map.of(
             "page_bytes",
-            BigDecimal.valueOf(pageBytes),
+            pageBytes,
             "pad_seed_bytes",
-            BigDecimal.valueOf(padSeedBytes),
+            padSeedBytes,
             "data_pieces",
-            BigDecimal.valueOf(dataPieces)));
+            dataPieces,
+            "engine",
+            engine,
+            "pad_format",
+            padFormat));
   }
 
   /**
@@ -65,6 +79,8 @@ record DeploymentState(
         pageBytes,
         padSeedBytes,
         dataPieces,
+        engine,
+        padFormat,
         shardCount,
         replicaCount,
         newNodeNames,

@@ -24,7 +24,9 @@ class TopologyTest {
 
   @Test
   void commentedSettingsOfTheExampleAreTheDefaults() throws IOException {
-    String text = Files.readString(EXAMPLE_FILE).replaceAll("(?m)^#(\\w+ = [0-9])", "$1");
+    String text =
+        Files.readString(EXAMPLE_FILE)
+            .replaceAll("(?m)^#(\\w+ = [0-9]|engine =|pad_format =)", "$1");
     Topology explicit = readTopology(text);
     Topology implicit = Topology.read(EXAMPLE_FILE);
 
@@ -87,6 +89,10 @@ class TopologyTest {
           '#cache_mib = 1024'|cache_mb = 1|cache_mb|use one of [cache_mib,
           '#space_factor = 2'|space_factor = 1|settings|from 1.5 to
           '#relocation_floor = 1000'|data_pieces = 0|settings|from 1 to 4
+          '#space_factor = 2'|space_factor = "two"|settings|is two; set it to a number
+          '#space_factor = 2'|dummy_ratio = 0|settings|from 0.25 to 4
+          '#space_factor = 2'|engine = "fast"|settings|one of [paged, oblivious]
+          '#space_factor = 2'|pad_format = "seed"|settings|needs the oblivious engine
           '#space_factor = 2'|space = 2|settings|is unknown; use one of
           '#operator = "provider-0"'|operator = "provider-1"|nodes[7].operator|also runs provider 0
           '#[keyring]'|[keyring]|keyring|set either passphrase_file

@@ -40,9 +40,7 @@ public final class GatewayNode implements AutoCloseable {
   private GatewayNode(GatewayConfig config, Instrumentation instrumentation, Resources resources)
       throws IOException {
     this.resources = resources;
-    var directory =
-        resources.add(
-            DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
+    var directory = resources.add(DataDirectory.open(config));
     HardLinkCheck.checkSupport(config.dataDirectory().resolve(Release.FILE_NAME));
     frontEnd =
         new FrontEnd(config, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()), resources);

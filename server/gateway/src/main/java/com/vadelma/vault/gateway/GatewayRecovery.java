@@ -84,8 +84,7 @@ public final class GatewayRecovery {
       for (GatewayConfig config : configs) {
         new BundleFiles(config).checkDocuments();
         checkGatewaysAreStopped(MembershipFile.read(config.membershipFile()));
-        resources.add(
-            DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
+        resources.add(DataDirectory.open(config));
         try {
           seeds.addAll(readSeeds(config, options, listener));
         } catch (IOException e) {

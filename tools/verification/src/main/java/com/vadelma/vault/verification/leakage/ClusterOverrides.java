@@ -3,7 +3,6 @@ package com.vadelma.vault.verification.leakage;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.SettingsOverrides;
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +19,7 @@ public final class ClusterOverrides {
       paramLabel = "KEY=VALUE",
       showDefaultValue = Visibility.NEVER,
       description = "A key of the topology's [settings] table, such as round_delay_micros=3000.")
-  private Map<String, BigDecimal> settings = new TreeMap<>();
+  private Map<String, String> settings = new TreeMap<>();
 
   @Option(
       names = "--nodes-per-provider",

@@ -82,7 +82,7 @@ enum Scale {
             ? 0
             : workload.operationsPerRound * 1_000_000 / busyOperationsPerSecond;
     int pageBytes = overrides.toSettings().pageBytes() / getSizeDivisor(workload);
-    var values = new TreeMap<>(overrides.values());
+    var values = new TreeMap<String, Object>(overrides.values());
     values.putIfAbsent("round_delay_micros", BigDecimal.valueOf(roundDelayMicros));
     values.put("page_bytes", BigDecimal.valueOf(pageBytes));
     return new SettingsOverrides(values);
