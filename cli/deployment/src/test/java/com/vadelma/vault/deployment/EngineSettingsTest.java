@@ -23,8 +23,7 @@ class EngineSettingsTest {
 
   private static LocalClusterOptions createOptions(String engine, String padFormat) {
     return new LocalClusterOptions()
-        .setGatewayCount(1)
-        .setNodesPerProvider(1)
+        .setBasePort(17_000)
         .overrideSettings(new SettingsOverrides(Map.of("engine", engine, "pad_format", padFormat)));
   }
 
