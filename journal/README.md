@@ -14,6 +14,12 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [What the fixes of release 0.4.0 cost](cost-of-fixes.md)
 - [Why the vote threshold loses no committed entry](vote-threshold.md)
 
+## The oblivious engine
+
+- [Where the time goes in release 0.4.0](time-table-0.4.0.md)
+- [How the oblivious engine was chosen](engine-options.md)
+- [Probes and a prototype before the oblivious engine](engine-prototypes.md)
+
 ## What providers learn
 
 - [Unlinkability: what each mechanism gains and costs](unlinkability.md)
