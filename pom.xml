@@ -30,6 +30,7 @@
     <module>tools/verification</module>
     <module>tools/commands</module>
     <module>tools/acceptance</module>
+    <module>tools/testrunner</module>
   </modules>
 
   <properties>
@@ -272,7 +273,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>"@${maven.multiModuleProjectDirectory}/.ci/test.jvm"</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <vadelma.libraryListDirectory>${library.list.directory}</vadelma.libraryListDirectory>

@@ -44,7 +44,7 @@
         <configuration>
           <forkCount>0.2C</forkCount>
           <!-- With the default of a quarter of the memory each, the forks together can exceed it. -->
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx10g</argLine>
+          <argLine>"@${maven.multiModuleProjectDirectory}/.ci/test.jvm" -Xmx10g</argLine>
         </configuration>
       </plugin>
     </plugins>

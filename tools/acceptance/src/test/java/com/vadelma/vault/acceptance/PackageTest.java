@@ -106,9 +106,7 @@ class PackageTest {
     writeFromTemplate(project.resolve("pom.xml"), readClientSnippet("xml"));
     writeFromTemplate(
         sources.resolve("Main.java"), readClientSnippet("java").replace("Patient/", "java-17/"));
-    writeFromTemplate(
-        project.resolve("settings.xml"),
-        Path.of(System.getProperty("localRepository")).toUri().toString());
+    writeFromTemplate(project.resolve("settings.xml"), getLocalRepositoryUrl());
 
     CommandResult result =
         runScript(
@@ -125,6 +123,12 @@ class PackageTest {
             cluster.nodes.getClusterFile());
 
     assertThat(result.assertSuccess().getText()).isEqualTo("ran on Java 17\n");
+  }
+
+  /** Returns the URL of the Maven repository that supplied JUnit. */
+  private static String getLocalRepositoryUrl() {
+    String jarUrl = Test.class.getProtectionDomain().getCodeSource().getLocation().toString();
+    return jarUrl.substring(0, jarUrl.lastIndexOf("org/junit/"));
   }
 
   private static String readClientSnippet(String language) throws IOException {

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
  * with the same test and workload with all mechanisms on.
  */
 class FullSizeControlsTest {
+  private static final int CORES_PER_RUN = 4;
+
   @Test
   void limitIsMetWithTheMechanismAndExceededWithoutIt(@TempDir Path directory)
       throws InterruptedException {
@@ -21,7 +23,7 @@ class FullSizeControlsTest {
             .filter(row -> row.isControl() && row.experiment().scale() == Scale.FULL)
             .flatMap(control -> Stream.of(control, findNormalRow(allRows, control)))
             .toList();
-    SuiteRows.assertSatisfied(rows, directory);
+    SuiteRows.assertSatisfied(rows, directory, CORES_PER_RUN);
   }
 
   private static Row findNormalRow(List<Row> rows, Row control) {

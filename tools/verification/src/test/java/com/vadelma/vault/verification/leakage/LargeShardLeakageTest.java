@@ -9,9 +9,11 @@ import org.junit.jupiter.api.io.TempDir;
  * them. Each load takes one core and 4 GB, and its result does not depend on the machine's load.
  */
 class LargeShardLeakageTest {
+  private static final int CORES_PER_RUN = 2;
+
   @Test
   void everyLoadMeetsTheLimitsOfTheBayesianTests(@TempDir Path directory)
       throws InterruptedException {
-    SuiteRows.assertSatisfied(Criteria.listTracedRows(Scale.LARGE_SHARD), directory);
+    SuiteRows.assertSatisfied(Criteria.listTracedRows(Scale.LARGE_SHARD), directory, CORES_PER_RUN);
   }
 }

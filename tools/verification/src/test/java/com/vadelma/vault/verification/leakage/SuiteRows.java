@@ -10,15 +10,20 @@ import java.util.List;
 /** Runs chosen rows of the leakage suite in a test. */
 final class SuiteRows {
   private static final long SEED = 1;
-  private static final int CORES_PER_RUN = 5;
 
   private SuiteRows() {}
 
-  static void assertSatisfied(List<Row> rows, Path directory) throws InterruptedException {
+  /** Returns how many runs at once leave {@code coresPerRun} to each. */
+  static int computeRunCount(int coresPerRun) {
+    return Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerRun);
+  }
+
+  static void assertSatisfied(List<Row> rows, Path directory, int coresPerRun)
+      throws InterruptedException {
     assertThat(rows).isNotEmpty();
     var output = new PrintWriter(System.out);
     var report = new Report(output);
-    int runCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_RUN);
+    int runCount = computeRunCount(coresPerRun);
 
     try (var suite =
         new LeakageSuite(directory, SEED, new ClusterOverrides(), false, runCount, output)) {

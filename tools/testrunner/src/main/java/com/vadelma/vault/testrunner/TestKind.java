@@ -1,0 +1,44 @@
+package com.vadelma.vault.testrunner;
+
+import java.util.Arrays;
+import java.util.regex.Pattern;
+
+/** What a test class needs. A class is of the first kind whose pattern occurs in its source. */
+enum TestKind {
+  /** Four runs in virtual time, each with one thread and 4 GB. */
+  LARGE_SIMULATION("class LargeShardLeakageTest ", 8, 600),
+  SIMULATION("package com.vadelma.vault.simulation[.;]", 4, 20),
+  /** The scenarios limit refusals, and the time until service resumes. */
+  FAULT_SCENARIOS("\n@Tag\\(\"faults\"\\)", 8, 300),
+  /** Several clusters at once. A starved one has larger rounds, which weaken the controls. */
+  LEAKAGE_RUNS("class (LeakageSuite|FullSizeControls)Test ", 8, 600),
+  /** The classes of one JVM use the same cluster. */
+  SHARED_CLUSTER("@ExtendWith\\(SharedCluster.class\\)", 4, 30),
+  ACCEPTANCE("package com.vadelma.vault.acceptance[.;]", 4, 60),
+  /** With fewer than four cores, a gateway would have only one event loop of each type. */
+  UNIT("", 4, 3);
+
+  private final Pattern sourcePattern;
+  final int coreCount;
+
+  /** The estimated wall time of a class that has no recorded one. */
+  final int defaultSeconds;
+
+  TestKind(String sourcePattern, int coreCount, int defaultSeconds) {
+    this.sourcePattern = Pattern.compile(sourcePattern);
+    this.coreCount = coreCount;
+    this.defaultSeconds = defaultSeconds;
+  }
+
+  static TestKind classifySource(String source) {
+    return Arrays.stream(values())
+        .filter(kind -> kind.sourcePattern.matcher(source).find())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns whether the results are independent of the speed, so that idle CPU time suffices. */
+  boolean usesVirtualTime() {
+    return this == LARGE_SIMULATION || this == SIMULATION;
+  }
+}
