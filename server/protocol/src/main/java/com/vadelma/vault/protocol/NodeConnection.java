@@ -60,7 +60,7 @@ final class NodeConnection {
   private static final Set<String> RELEASES_WITHOUT_ERASURE_TOKENS =
       Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0");
 
-  /** These releases close the connection on {@link Request.GetSlots}. */
+  /** These releases close the connection on {@link Request.GetSlots} and on a put of pads. */
   private static final Set<String> RELEASES_WITHOUT_SLOTS =
       Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0");
 
@@ -234,18 +234,23 @@ final class NodeConnection {
   private @Nullable String findIncompatibility(Request request) {
     String release = Objects.requireNonNull(nodeState).release();
     return switch (request) {
+      case Request.Put put when put.stream() == Request.Put.Stream.PADS ->
+          findSlotIncompatibility(release);
       case Request.Put _, Request.Repair _, Request.RepairStripes _ ->
           isNodeOutdated() ? OUTDATED_NODE_REASON : null;
       case Request.ListErasureTokens _ ->
           RELEASES_WITHOUT_ERASURE_TOKENS.contains(release)
               ? "release " + release + " cannot confirm erasure; upgrade the node"
               : null;
-      case Request.GetSlots _ ->
-          RELEASES_WITHOUT_SLOTS.contains(release)
-              ? "release " + release + " cannot serve single slots; upgrade the node"
-              : null;
+      case Request.GetSlots _ -> findSlotIncompatibility(release);
       default -> null;
     };
+  }
+
+  private static @Nullable String findSlotIncompatibility(String release) {
+    return RELEASES_WITHOUT_SLOTS.contains(release)
+        ? "release " + release + " cannot store or serve arrays of slots; upgrade the node"
+        : null;
   }
 
   private boolean isNodeOutdated() {

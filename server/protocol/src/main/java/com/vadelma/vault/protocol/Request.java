@@ -32,7 +32,9 @@ public sealed interface Request {
       /** Bulk writes that are deleted after seconds, such as the write-ahead log's pads. */
       LOG_PADS,
       /** The directory backup. Deletes of records wait for its small batches. */
-      BACKUP;
+      BACKUP,
+      /** Bulk writes of arrays of pads, which outlive the arrays of {@link #DATA} several times. */
+      PADS;
 
       /** Returns whether the shares are deleted within seconds under load. */
       public boolean isShortLived() {

@@ -157,7 +157,7 @@ public final class RequestCodec {
     int type = frame.readUnsignedByte();
     Request request =
         switch (type) {
-          case PUT -> readPut(frame);
+          case PUT -> readPut(frame).copyToHeap();
           case GET ->
               new Request.Get(
                   readLabels(frame), readEnum(frame, Request.Get.Mode.values(), "get mode"));
@@ -175,13 +175,25 @@ public final class RequestCodec {
     return request;
   }
 
-  private static Request.Put readPut(ByteBuf frame) {
+  /** Returns whether what follows the request id is a put. */
+  public static boolean isPut(ByteBuf frame) {
+    return frame.getUnsignedByte(frame.readerIndex()) == PUT;
+  }
+
+  /** Like {@link #decode} for a frame that {@link #isPut}. The items are a view of the frame. */
+  public static BufferPut decodePut(ByteBuf frame) {
+    BufferPut put = readPut(frame.skipBytes(1));
+    WireFormat.checkFullyRead(frame);
+    return put;
+  }
+
+  private static BufferPut readPut(ByteBuf frame) {
     var put =
-        new Request.Put(
+        new BufferPut(
             frame.readLong(),
             readLabel(frame),
             readLabels(frame),
-            WireFormat.readBytes(frame),
+            frame.readSlice(WireFormat.readCount(frame, 1)),
             readEnum(frame, Request.Put.Stream.values(), "put stream"));
     if (frame.readMedium() != 0) {
       throw new CorruptedFrameException(

@@ -1,5 +1,6 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.BufferPut;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import java.nio.ByteBuffer;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Shares on their way to disk. Belongs to the thread of its stream once it is submitted. */
 final class Append {
-  final Request.Put put;
+  /** The queue of the stream holds a reference to its buffer until the shares are staged. */
+  final BufferPut put;
 
   /** The chunk that compaction read the shares from, or null for new shares. */
   final @Nullable Chunk movedFrom;
@@ -21,6 +23,10 @@ final class Append {
   @Nullable String failure;
 
   Append(Request.Put put, @Nullable Chunk movedFrom, Consumer<@Nullable String> callback) {
+    this(BufferPut.wrapPut(put), movedFrom, callback);
+  }
+
+  Append(BufferPut put, @Nullable Chunk movedFrom, Consumer<@Nullable String> callback) {
     this.put = put;
     this.movedFrom = movedFrom;
     this.callback = callback;
@@ -33,7 +39,11 @@ final class Append {
     return new Request.Put(owner, extent, List.copyOf(shares.keySet()), bytes.array());
   }
 
+  int getByteCount() {
+    return put.items().readableBytes();
+  }
+
   int getShareBytes() {
-    return put.shares().length / put.labels().size();
+    return getByteCount() / put.labels().size();
   }
 }

@@ -51,14 +51,15 @@ final class AppendQueue {
     this.groupWriter = groupWriter;
   }
 
-  /** Returns false if the queue is full. */
+  /** Returns false if the queue is full. Otherwise the group writer releases the buffer. */
   boolean offerAppend(Append append, boolean isDeferrable) {
     long delayNanos;
     synchronized (this) {
       if (queuedBytes >= maxQueuedBytes) {
         return false;
       }
-      queuedBytes += append.put.shares().length;
+      append.put.items().retain();
+      queuedBytes += append.getByteCount();
       appends.add(append);
       isGroupDue |= !isDeferrable || queuedBytes >= MAX_DEFERRED_BYTES;
       if (state == State.DRAINING || (state == State.DEFERRED && !isGroupDue)) {

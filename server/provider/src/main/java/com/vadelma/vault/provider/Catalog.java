@@ -1,9 +1,11 @@
 package com.vadelma.vault.provider;
 
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -62,6 +64,31 @@ final class Catalog {
 
   synchronized @Nullable ShareLocation findShare(Label label) {
     return index.find(label);
+  }
+
+  /** Returns the location of each item of {@code get}; null if it is absent or too short. */
+  synchronized @Nullable ShareLocation[] findItems(Request.GetSlots get) {
+    @Nullable ShareLocation[] locations = new ShareLocation[get.getItemCount()];
+    for (int position = 0; position < locations.length; position++) {
+      ShareLocation location = index.find(get.getLabel(position));
+      if (location != null && location.chunk().shareBytes >= get.getMinItemBytes(position)) {
+        locations[position] = location;
+      }
+    }
+    return locations;
+  }
+
+  /**
+   * Clears each of {@code indexes} whose location is in a dead chunk. The bytes of the others have
+   * not been overwritten so far, since a dead chunk never becomes live again.
+   */
+  synchronized void retainItemsOfLiveChunks(@Nullable ShareLocation[] locations, BitSet indexes) {
+    for (int position = 0; position < locations.length; position++) {
+      ShareLocation location = locations[position];
+      if (location != null && location.chunk().liveShareCount == 0) {
+        indexes.clear(position);
+      }
+    }
   }
 
   synchronized boolean isUnreadable(Label label) {

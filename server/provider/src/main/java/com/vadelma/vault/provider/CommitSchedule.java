@@ -23,10 +23,10 @@ public record CommitSchedule(Duration interval, int port) {
 
   /** Returns the time from {@code nowNanos} until {@code stream} may commit. */
   long computeDelayNanos(Stream stream, long nowNanos) {
-    if (!interval.isPositive() || (stream != Stream.DATA && stream != Stream.LOG_PADS)) {
+    if (!interval.isPositive() || stream == Stream.LOG || stream == Stream.BACKUP) {
       return 0;
     }
-    int phaseIndex = 2 * port + (stream == Stream.DATA ? 0 : 1);
+    int phaseIndex = 2 * port + (stream == Stream.LOG_PADS ? 1 : 0);
     long phaseNanos = (long) (phaseIndex * GOLDEN_RATIO % 1 * interval.toNanos());
     return Math.floorMod(phaseNanos - nowNanos, interval.toNanos());
   }

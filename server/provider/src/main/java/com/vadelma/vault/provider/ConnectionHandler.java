@@ -4,10 +4,12 @@ import com.vadelma.vault.common.NodeCertificate;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.common.RevocationStore;
+import com.vadelma.vault.protocol.BufferPut;
 import com.vadelma.vault.protocol.ReleaseHandshake;
 import com.vadelma.vault.protocol.ReplyCodec;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.RequestCodec;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.Response.Reply;
 import com.vadelma.vault.protocol.RevocationFrame;
 import com.vadelma.vault.protocol.StorageEventLoops;
@@ -19,11 +21,13 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.security.cert.CRLException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +39,8 @@ import org.slf4j.event.Level;
  */
 final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+
+  private static final String GATEWAY_ONLY_REASON = "only a gateway may send this request";
 
   private final StorageService service;
   private final @Nullable RequestLog requestLog;
@@ -83,23 +89,19 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       }
       return;
     }
-    Request request;
-    try {
-      request = RequestCodec.decode(frame);
-    } catch (IllegalArgumentException e) {
-      sendReply(context, requestId, service.createReply("invalid request: " + e.getMessage()));
-      return;
-    }
     TrafficClass trafficClass = ReleaseHandshake.findTrafficClass(requestId);
-    if (isFirstFrame && trafficClass != null && request instanceof Request.Probe) {
+    if (isFirstFrame
+        && trafficClass != null
+        && RequestCodec.decode(frame.duplicate()) instanceof Request.Probe) {
       answerHandshake(context.channel(), trafficClass);
       return;
     }
     gate.recordRequest(peer.identity());
     if (gate.isOpen() && delayedRequests.isEmpty()) {
-      serveRequest(context, peer, requestId, request);
+      serveFrame(context, peer, requestId, frame);
     } else {
-      delayedRequests.add(() -> serveRequest(context, peer, requestId, request));
+      frame.retain();
+      delayedRequests.add(() -> serveDelayedFrame(context, peer, requestId, frame));
       context.channel().config().setAutoRead(false);
       gate.executeWhenOpen(
           context.executor(),
@@ -125,17 +127,56 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
             _ -> eventLoops.selectLoop(trafficClass).register(channel).addListener(onRegistered));
   }
 
-  private void serveRequest(
-      ChannelHandlerContext context, NodeCertificate certificate, long requestId, Request request) {
+  private void serveDelayedFrame(
+      ChannelHandlerContext context, NodeCertificate certificate, long requestId, ByteBuf frame) {
+    try {
+      serveFrame(context, certificate, requestId, frame);
+    } catch (RuntimeException e) {
+      exceptionCaught(context, e);
+    } finally {
+      frame.release();
+    }
+  }
+
+  private void serveFrame(
+      ChannelHandlerContext context, NodeCertificate certificate, long requestId, ByteBuf frame) {
     if (revocations.getList().isRevoked(certificate)) {
       context.close();
-      return;
+    } else if (RequestCodec.isPut(frame)) {
+      servePut(context, certificate.identity(), requestId, RequestCodec.decodePut(frame));
+    } else {
+      Request request;
+      try {
+        request = RequestCodec.decode(frame);
+      } catch (IllegalArgumentException e) {
+        sendReply(context, requestId, service.createReply("invalid request: " + e.getMessage()));
+        return;
+      }
+      serveRequest(context, certificate.identity(), requestId, request);
     }
-    NodeIdentity peer = certificate.identity();
+  }
+
+  private void servePut(
+      ChannelHandlerContext context, NodeIdentity peer, long requestId, BufferPut put) {
+    logRequest(context, peer, requestId, put::copyToHeap);
+    if (peer.isGateway()) {
+      service.handlePut(put, reply -> sendReply(context, requestId, reply));
+    } else {
+      sendReply(context, requestId, service.createReply(GATEWAY_ONLY_REASON));
+    }
+  }
+
+  private void logRequest(
+      ChannelHandlerContext context, NodeIdentity peer, long requestId, Supplier<Request> request) {
     if (requestLog != null) {
       String address = String.valueOf(context.channel().remoteAddress());
-      requestLog.appendRequest(peer.name(), address, requestId, request);
+      requestLog.appendRequest(peer.name(), address, requestId, request.get());
     }
+  }
+
+  private void serveRequest(
+      ChannelHandlerContext context, NodeIdentity peer, long requestId, Request request) {
+    logRequest(context, peer, requestId, () -> request);
     if (peer.isGateway()
         && request instanceof Request.Delete delete
         && !gate.allowsDelete(delete)) {
@@ -148,7 +189,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
         || request instanceof Request.ListLabels) {
       service.handleRequest(request, reply -> sendReply(context, requestId, reply));
     } else {
-      sendReply(context, requestId, service.createReply("only a gateway may send this request"));
+      sendReply(context, requestId, service.createReply(GATEWAY_ONLY_REASON));
     }
   }
 
@@ -179,7 +220,14 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       }
       context.writeAndFlush(ReplyCodec.encode(context.alloc(), requestId, reply));
     } else {
-      context.executor().execute(() -> sendReply(context, requestId, reply));
+      ByteBuf slots = reply instanceof Response.Slots found ? found.slots().retain() : null;
+      context
+          .executor()
+          .execute(
+              () -> {
+                sendReply(context, requestId, reply);
+                ReferenceCountUtil.release(slots);
+              });
     }
   }
 }

@@ -28,11 +28,15 @@ public interface Disk {
     void read(ByteBuffer buffer, long position) throws IOException;
 
     /**
-     * Fills {@code share} from {@code position} without waiting for the disk.
+     * Fills the direct {@code buffer} from {@code position} without waiting for the disk, and
+     * leaves its position unchanged.
      *
      * @return false if that is not possible, for whatever reason
      */
-    boolean readIfCached(byte[] share, long position);
+    boolean readIfCached(ByteBuffer buffer, long position);
+
+    /** Starts the disk read of a range, so that the reads of several ranges overlap. */
+    default void prefetch(long position, int byteCount) {}
 
     /** Writes all of {@code buffer}. On failure, any part of it may have been written. */
     void write(ByteBuffer buffer, long position) throws IOException;

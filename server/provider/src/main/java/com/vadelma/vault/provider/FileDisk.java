@@ -143,8 +143,13 @@ final class FileDisk implements Disk {
     }
 
     @Override
-    public boolean readIfCached(byte[] share, long position) {
-      return cacheReader.tryRead(share, position);
+    public boolean readIfCached(ByteBuffer buffer, long position) {
+      return cacheReader.tryRead(buffer, position);
+    }
+
+    @Override
+    public void prefetch(long position, int byteCount) {
+      cacheReader.prefetch(position, byteCount);
     }
 
     @Override

@@ -8,15 +8,15 @@ import com.vadelma.vault.protocol.WireFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@link Request.Get}: a gateway's at once, and those of repair in turn and at a limited
- * rate. The limit is at the source because many nodes copy from the few peers of a lost one.
- * Thread-safe.
+ * Answers gets: a gateway's at once, and those of repair in turn and at a limited rate. The limit
+ * is at the source because many nodes copy from the few peers of a lost one. Thread-safe.
  */
 final class GetHandler {
   private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
@@ -52,6 +52,22 @@ final class GetHandler {
     } else {
       environment.maintenance().schedule(reserveRepairDelayNanos(countShareBytes(get)), read);
     }
+  }
+
+  /** Answers on the calling thread if the page cache holds all slots. */
+  void handleGetSlots(Request.GetSlots get, Consumer<Response.Reply> callback) {
+    var read = new SlotRead(get, catalog);
+    if (read.readCachedRanges()) {
+      read.sendReply(state.get(), callback);
+      return;
+    }
+    Executor readers =
+        get.trafficClass() == TrafficClass.BULK ? environment.bulkReaders() : environment.readers();
+    readers.execute(
+        () -> {
+          read.readRemainingRanges();
+          read.sendReply(state.get(), callback);
+        });
   }
 
   /**

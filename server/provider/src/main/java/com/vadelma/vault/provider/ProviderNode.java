@@ -28,6 +28,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +45,7 @@ public final class ProviderNode implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ProviderNode.class);
 
   private static final int READER_THREAD_COUNT = 8;
+  private static final int BULK_READER_THREAD_COUNT = 2;
   private static final int MAX_CONNECTIONS = 8192;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
   private static final WriteBufferWaterMark REPLY_BUFFER_LIMITS =
@@ -84,9 +86,8 @@ public final class ProviderNode implements Closeable {
     resources.add(directory::close);
     NodeTls tls = NodeTls.load(config.tlsDirectory(), directory.getPath());
     var network = new StorageEventLoops(startEventLoop("network"), startEventLoop("network-bulk"));
-    ExecutorService readers =
-        Executors.newFixedThreadPool(READER_THREAD_COUNT, new DefaultThreadFactory("reader", true));
-    resources.addFirst(readers::close);
+    Executor readers = startReaders("reader", READER_THREAD_COUNT);
+    Executor bulkReaders = startReaders("reader-bulk", BULK_READER_THREAD_COUNT);
     var disk = new FileDisk(directory.getPath());
     StorageService service =
         StorageService.open(
@@ -99,6 +100,7 @@ public final class ProviderNode implements Closeable {
                     stream -> startThread("writer-" + stream.name().toLowerCase(Locale.ROOT))),
                 startThread("maintenance"),
                 readers,
+                bulkReaders,
                 new NettyStorageTransport(network, tls)));
     resources.addLast(service);
     resources.addFirst(new FileMonitor(directory::checkOwnership, disk::checkNextFiles));
@@ -162,6 +164,13 @@ public final class ProviderNode implements Closeable {
     EventLoopGroup group = EventLoops.createGroup(name, 1);
     resources.addFirst(() -> stopThreads(group));
     return group;
+  }
+
+  private Executor startReaders(String name, int threadCount) {
+    ExecutorService readers =
+        Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+    resources.addFirst(readers::close);
+    return readers;
   }
 
   private Scheduler startThread(String name) {

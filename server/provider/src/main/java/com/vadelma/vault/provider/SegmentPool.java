@@ -111,12 +111,17 @@ final class SegmentPool implements Closeable {
   /**
    * Returns a new or recycled segment for {@code stream} to fill.
    *
+   * @param minFileBytes what the next share needs; it exceeds the usual size only on a small node
    * @param isCompaction whether to take even the last segment, which is kept for freeing space
    * @throws IOException if there is no space
    */
-  Segment activateSegment(Stream stream, boolean isCompaction, long nowNanos) throws IOException {
+  Segment activateSegment(Stream stream, int minFileBytes, boolean isCompaction, long nowNanos)
+      throws IOException {
     refreshSpace();
-    int fileBytes = settings.getFileBytes(stream);
+    int fileBytes =
+        minFileBytes <= settings.getFileBytes(stream)
+            ? settings.getFileBytes(stream)
+            : Math.max(minFileBytes, settings.segmentBytes());
     long sequence;
     Segment recycled;
     synchronized (this) {
@@ -124,7 +129,7 @@ final class SegmentPool implements Closeable {
         throw new IOException(FULL_MESSAGE);
       }
       sequence = nextSequence++;
-      recycled = findFreeSegment(fileBytes, nowNanos).orElse(null);
+      recycled = findFreeSegment(fileBytes, minFileBytes, nowNanos).orElse(null);
       if (recycled != null) {
         recycled.activate(stream, sequence, getRecyclableBytes(recycled));
       } else if (growthBytes >= fileBytes) {
@@ -142,13 +147,13 @@ final class SegmentPool implements Closeable {
   }
 
   /** Selects the file with the oldest garbage, so that recycling meets the erasure timeout. */
-  private Optional<Segment> findFreeSegment(int fileBytes, long nowNanos) {
+  private Optional<Segment> findFreeSegment(int fileBytes, int minFileBytes, long nowNanos) {
     List<Segment> candidates = listSegments(Segment.State.FREE, fileBytes);
     if (candidates.isEmpty() && growthBytes < fileBytes + computeReserveBytes(usedBytes)) {
       candidates = listSegments(Segment.State.FREE);
     }
     return candidates.stream()
-        .filter(segment -> getRecyclableBytes(segment) > 0)
+        .filter(segment -> getRecyclableBytes(segment) >= minFileBytes)
         .max(Comparator.comparingLong(segment -> segment.getGarbageAgeNanos(nowNanos)));
   }
 
@@ -248,7 +253,12 @@ final class SegmentPool implements Closeable {
             liveBytes / SMALL_NODE_LIVE_BYTES_PER_RESERVE_BYTE,
             (long) SMALL_NODE_RESERVE_SEGMENTS * settings.segmentBytes());
     long proportionalBytes = Math.max(smallNodeBytes, liveBytes / LIVE_BYTES_PER_RESERVE_BYTE);
-    long nextFileBytes = Arrays.stream(Stream.values()).mapToLong(settings::getFileBytes).sum();
+    // PADS takes its files from what DATA would write otherwise.
+    long nextFileBytes =
+        Arrays.stream(Stream.values())
+            .filter(stream -> stream != Stream.PADS)
+            .mapToLong(settings::getFileBytes)
+            .sum();
     return Math.max(settings.reserveBytes(), proportionalBytes)
         + settings.segmentBytes()
         + nextFileBytes;

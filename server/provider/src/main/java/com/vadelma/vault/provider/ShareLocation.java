@@ -21,11 +21,14 @@ record ShareLocation(Chunk chunk, int index) {
 
   /** Returns the share if it is intact and can be read without waiting for the disk. */
   byte @Nullable [] readShareIfCached() {
+    ByteBuffer buffer = ReadBuffers.getBuffer(chunk.shareBytes);
+    if (!chunk.segment.file.readIfCached(buffer, chunk.getSharePosition(index))
+        || Chunk.computeChecksum(buffer) != chunk.getChecksum(index)) {
+      return null;
+    }
     byte[] share = new byte[chunk.shareBytes];
-    boolean isIntact =
-        chunk.segment.file.readIfCached(share, chunk.getSharePosition(index))
-            && Chunk.computeChecksum(ByteBuffer.wrap(share)) == chunk.getChecksum(index);
-    return isIntact ? share : null;
+    buffer.get(0, share);
+    return share;
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.function.Function;
  * @param writers for each stream, the thread that appends to its files and syncs them
  * @param maintenance the thread for the disk I/O of scrub, compaction and erasure
  * @param readers serves reads; recovery waits for the tasks that it submits here
+ * @param bulkReaders serves the bulk reads of slots, so that they delay no round
  * @param peers reaches the other nodes of the provider, for repair
  */
 public record StorageEnvironment(
@@ -28,6 +29,7 @@ public record StorageEnvironment(
     Map<Stream, Scheduler> writers,
     Scheduler maintenance,
     Executor readers,
+    Executor bulkReaders,
     StorageTransport peers) {
   /** Returns a value for {@code writers}, with one call of {@code factory} for each stream. */
   public static Map<Stream, Scheduler> createWriters(Function<Stream, Scheduler> factory) {

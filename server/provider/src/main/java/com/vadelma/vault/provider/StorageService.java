@@ -1,5 +1,6 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.BufferPut;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -53,31 +54,47 @@ public final class StorageService implements Closeable {
     return service;
   }
 
-  /** Calls {@code callback} once, on any thread. Does not block. */
+  /**
+   * Calls {@code callback} once, on any thread. Does not block. The callback only borrows the
+   * buffer of {@link Response.Slots}.
+   */
   public void handleRequest(Request request, Consumer<Reply> callback) {
+    admitRequest(callback, reply -> dispatchRequest(request, reply));
+  }
+
+  /** Like {@link #handleRequest}, with the ownership rules of {@link BufferPut}. */
+  void handlePut(BufferPut put, Consumer<Reply> callback) {
+    admitRequest(callback, reply -> appendPut(put, reply));
+  }
+
+  /** Runs {@code handler} with a callback that counts the request as pending until its reply. */
+  private void admitRequest(Consumer<Reply> callback, Consumer<Consumer<Reply>> handler) {
     if (pendingCount.incrementAndGet() > MAX_PENDING_REQUESTS) {
       pendingCount.decrementAndGet();
       callback.accept(createReply("too many requests are pending; the node is overloaded"));
       return;
     }
-    Consumer<Reply> reply =
+    handler.accept(
         response -> {
           pendingCount.decrementAndGet();
           callback.accept(response);
-        };
+        });
+  }
+
+  private void appendPut(BufferPut put, Consumer<Reply> reply) {
+    writers
+        .getWriter(put.stream())
+        .appendDurablyOnSchedule(
+            new Append(put, null, failure -> reply.accept(createReply(failure))));
+  }
+
+  private void dispatchRequest(Request request, Consumer<Reply> reply) {
     Consumer<@Nullable String> complete = failure -> reply.accept(createReply(failure));
     switch (request) {
       case Request.Probe _ -> complete.accept(null);
-      case Request.Put put ->
-          writers.getWriter(put.stream()).appendDurablyOnSchedule(new Append(put, null, complete));
+      case Request.Put put -> appendPut(BufferPut.wrapPut(put), reply);
       case Request.Get get -> getHandler.handleGet(get, reply);
-      case Request.GetSlots get ->
-          environment
-              .readers()
-              .execute(
-                  () ->
-                      reply.accept(
-                          Response.Slots.selectSlots(getState(), get, catalog::readShare)));
+      case Request.GetSlots get -> getHandler.handleGetSlots(get, reply);
       case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
       case Request.ListExtents list -> replyAfterAppends(reply, () -> listExtents(list.owner()));
       case Request.ListLabels list ->

@@ -10,7 +10,7 @@ import java.util.Objects;
 /**
  * The limits of a storage engine.
  *
- * @param segmentBytes the size of a segment file of {@link Stream#DATA}; a multiple of 4,096
+ * @param segmentBytes the size of a segment file of a long-lived stream; a multiple of 4,096
  * @param capacityBytes the limit on the total size of the segment files
  * @param reserveBytes the least free space below which the node reports low space
  * @param erasureTimeout the time within which a deleted share's bytes are overwritten
@@ -72,7 +72,7 @@ public record StorageSettings(
    * lower rates.
    */
   int getFileBytes(Stream stream) {
-    return stream == Stream.DATA ? segmentBytes : getSmallSegmentBytes();
+    return stream == Stream.DATA || stream == Stream.PADS ? segmentBytes : getSmallSegmentBytes();
   }
 
   int getSmallSegmentBytes() {

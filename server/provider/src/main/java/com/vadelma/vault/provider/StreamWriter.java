@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request.Put.Stream;
 import com.vadelma.vault.protocol.WireFormat;
+import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -27,7 +28,7 @@ final class StreamWriter {
   static final int BLOCK_BYTES = 4096;
   static final int MAX_QUEUED_DATA_BYTES = 64 << 20;
 
-  /** The limit on the queue of each stream other than {@link Stream#DATA}. */
+  /** The limit on the queue of {@link Stream#LOG} and {@link Stream#BACKUP}. */
   static final int MAX_QUEUED_BYTES = 16 << 20;
 
   static final int MAX_COMMIT_BYTES = 2 << 20;
@@ -38,7 +39,6 @@ final class StreamWriter {
   private final SegmentPool pool;
 
   private final AppendQueue queue;
-  private final int maxShareBytes;
   private final AtomicBoolean isSealingScheduled = new AtomicBoolean();
 
   /** Short-lived files are so few that recovery can read all their headers. */
@@ -64,17 +64,15 @@ final class StreamWriter {
     queue =
         new AppendQueue(
             scheduler,
-            stream == Stream.DATA ? MAX_QUEUED_DATA_BYTES : MAX_QUEUED_BYTES,
+            stream == Stream.LOG || stream == Stream.BACKUP
+                ? MAX_QUEUED_BYTES
+                : MAX_QUEUED_DATA_BYTES,
             () ->
                 environment
                     .settings()
                     .commitSchedule()
                     .computeDelayNanos(stream, scheduler.nanoTime()),
             this::writeGroup);
-    maxShareBytes =
-        Math.min(
-            WireFormat.MAX_SHARE_BYTES,
-            environment.settings().getSmallSegmentBytes() - BLOCK_BYTES);
     writesSummaries = !stream.isShortLived();
   }
 
@@ -148,14 +146,14 @@ final class StreamWriter {
 
   private @Nullable String validateAppend(Append append) {
     int labelCount = append.put.labels().size();
-    int byteCount = append.put.shares().length;
+    int byteCount = append.getByteCount();
 
     if (labelCount == 0
         || byteCount == 0
         || byteCount % labelCount != 0
-        || byteCount / labelCount > maxShareBytes) {
+        || byteCount / labelCount > WireFormat.MAX_SHARE_BYTES) {
       return "%d bytes are not %d shares of one size from 1 to %d bytes"
-          .formatted(byteCount, labelCount, maxShareBytes);
+          .formatted(byteCount, labelCount, WireFormat.MAX_SHARE_BYTES);
     }
     return null;
   }
@@ -166,6 +164,8 @@ final class StreamWriter {
         stageAppend(append);
       } catch (IOException e) {
         append.failure = String.valueOf(e.getMessage());
+      } finally {
+        append.put.items().release();
       }
       stagedAppends.add(append);
     }
@@ -190,7 +190,10 @@ final class StreamWriter {
         commitStagedChunks();
       } else {
         sealActiveSegment();
-        active = pool.activateSegment(stream, append.movedFrom != null, scheduler.nanoTime());
+        int minFileBytes = ChunkFormat.alignUp(shareBytes, BLOCK_BYTES) + BLOCK_BYTES;
+        active =
+            pool.activateSegment(
+                stream, minFileBytes, append.movedFrom != null, scheduler.nanoTime());
         summaryBytes = writesSummaries ? SegmentSummary.FOOTER_BYTES : 0;
       }
     }
@@ -225,7 +228,7 @@ final class StreamWriter {
   private void stageChunk(Append append, IntList indexes) {
     int start = buffer.position();
     int shareBytes = append.getShareBytes();
-    byte[] shares = append.put.shares();
+    ByteBuf items = append.put.items();
     Segment segment = Objects.requireNonNull(active);
     var chunk =
         new Chunk(
@@ -235,14 +238,16 @@ final class StreamWriter {
             append.put.extent(),
             shareBytes,
             indexes.size());
+    ensureBufferCapacity(start + chunk.getLength());
+    int sharesStart = start + ChunkFormat.computeHeaderBytes(indexes.size());
     for (int position = 0; position < indexes.size(); position++) {
       int index = indexes.getInt(position);
-      int checksum = Chunk.computeChecksum(ByteBuffer.wrap(shares, index * shareBytes, shareBytes));
-      chunk.setShare(position, append.put.labels().get(index), checksum);
+      ByteBuffer share = buffer.slice(sharesStart + position * shareBytes, shareBytes);
+      items.getBytes(items.readerIndex() + index * shareBytes, share);
+      chunk.setShare(position, append.put.labels().get(index), Chunk.computeChecksum(share.flip()));
     }
-    ensureBufferCapacity(start + chunk.getLength());
     ChunkFormat.writeHeader(buffer, chunk);
-    indexes.forEach(index -> buffer.put(shares, index * shareBytes, shareBytes));
+    buffer.position(sharesStart + indexes.size() * shareBytes);
     Zeros.appendZeros(buffer, start + chunk.getLength() - buffer.position());
     summaryBytes += writesSummaries ? SegmentSummary.computeHeaderCopyBytes(indexes.size()) : 0;
     stagedChunks.add(new StagedChunk(chunk, append));

@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -28,14 +27,14 @@ class FileDiskTest {
         Set.of("ext4", "xfs", "btrfs", "tmpfs").contains(Files.getFileStore(directory).type()));
     byte[] content = new byte[20_000];
     new Random(1).nextBytes(content);
-    byte[] share = new byte[3072];
+    var share = ByteBuffer.allocateDirect(3072);
     Disk.File file = new FileDisk(directory).createFileDurably(1);
     try (file) {
       file.write(ByteBuffer.wrap(content), 0);
 
       assertThat(file.readIfCached(share, 5000)).isTrue();
-      assertThat(share).isEqualTo(Arrays.copyOfRange(content, 5000, 5000 + share.length));
-      assertThat(file.readIfCached(share, content.length - share.length + 1)).isFalse();
+      assertThat(share).isEqualTo(ByteBuffer.wrap(content, 5000, share.capacity()));
+      assertThat(file.readIfCached(share, content.length - share.capacity() + 1)).isFalse();
     }
     assertThat(file.readIfCached(share, 0)).isFalse();
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -73,7 +74,7 @@ class StorageServiceTest {
             new Request.Put(0, extent, List.of(), new byte[8]),
             new Request.Put(0, extent, labels, new byte[0]),
             new Request.Put(0, extent, labels, new byte[9]),
-            new Request.Put(0, extent, labels, new byte[2 * TestNode.SEGMENT_BYTES]))) {
+            new Request.Put(0, extent, labels, new byte[2 * (WireFormat.MAX_SHARE_BYTES + 1)]))) {
       assertThat(node.call(put)).isInstanceOf(Response.Rejected.class);
     }
     assertThat(node.disk.getWrittenBytes()).isZero();

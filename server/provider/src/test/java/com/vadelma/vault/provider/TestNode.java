@@ -88,6 +88,7 @@ final class TestNode {
                   StorageEnvironment.createWriters(WriterThread::new),
                   scheduler,
                   Runnable::run,
+                  Runnable::run,
                   (node, request, _, callback) -> sendToPeer(node.name(), request, callback)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -134,7 +135,7 @@ final class TestNode {
 
   CompletableFuture<Reply> submit(Request request) {
     var reply = new CompletableFuture<Reply>();
-    service.handleRequest(request, reply::complete);
+    service.handleRequest(request, result -> reply.complete((Reply) result.detachFromBuffer()));
     return reply;
   }
 

@@ -45,7 +45,8 @@ class WriteStreamsTest {
     node.advanceTime(Duration.ofSeconds(1));
 
     assertThat(stalledReply.getNow(null)).isInstanceOf(Response.Done.class);
-    assertThat(((Response.Extents) listing.getNow(null)).extents()).hasSize(5);
+    assertThat(((Response.Extents) listing.getNow(null)).extents())
+        .hasSize(Stream.values().length + 1);
   }
 
   @ParameterizedTest
@@ -82,7 +83,8 @@ class WriteStreamsTest {
 
     int listedCount = node.countListedShares();
     assertThat(listedCount)
-        .isEqualTo(5 + tornPuts.stream().mapToInt(node::countServedShares).sum());
+        .isEqualTo(
+            Stream.values().length + 1 + tornPuts.stream().mapToInt(node::countServedShares).sum());
   }
 
   /** At 16 MiB the node gets near its reserve, where the cleaner compacts what it can. */

@@ -174,11 +174,11 @@ public final class MemoryDisk implements Disk {
 
     /** Every fourth block of 4 KiB counts as uncached, so that both read paths are exercised. */
     @Override
-    public boolean readIfCached(byte[] share, long position) {
+    public boolean readIfCached(ByteBuffer target, long position) {
       if (position / BLOCK_BYTES % BLOCKS_PER_UNCACHED_BLOCK == 1) {
         return false;
       }
-      var buffer = ByteBuffer.wrap(share);
+      ByteBuffer buffer = target.duplicate();
       try {
         read(buffer, position);
       } catch (IOException e) {

@@ -112,6 +112,7 @@ final class SimulatedStorageNode implements SimulatedNode {
                   StorageEnvironment.createWriters(_ -> new DiskThread(process)),
                   new DiskThread(process),
                   Runnable::run,
+                  Runnable::run,
                   cluster.network.createTransport(member.name(), process)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
