@@ -59,8 +59,11 @@ public record PeerGroup(List<StorageMember> nodes) {
         .toList();
   }
 
-  /** An extent takes a second node of a machine only for each machine that the group lacks. */
-  private boolean hasWriteQuorum(int width, Predicate<StorageMember> condition) {
+  /**
+   * Returns whether the nodes that meet {@code condition} can be a write quorum. An extent takes a
+   * second node of a machine only for each machine that the group lacks.
+   */
+  public boolean hasWriteQuorum(int width, Predicate<StorageMember> condition) {
     List<StorageMember> matchingNodes = nodes.stream().filter(condition).toList();
     return Math.min(
             matchingNodes.size(), countMachines(matchingNodes) + countMissingMachines(width))

@@ -2,6 +2,7 @@ package com.vadelma.vault.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,39 @@ class AesSivTest {
       assertThat(reusedCipher.openMessage(associatedData, sealed)).isEqualTo(plaintext);
       assertThat(reusedCipher.openMessage(associatedData, plaintext)).isNull();
     }
+  }
+
+  @Test
+  void batchEqualsSingleMessagesAndRejectsOnlyTheModifiedOne() {
+    var random = new Random(2);
+    var cipher = new AesSiv(generateBytes(random, AesSiv.KEY_BYTES));
+    for (int iteration = 0; iteration < 1000; iteration++) {
+      int count = 1 + random.nextInt(AesSiv.MAX_BATCH_SIZE);
+      int dataBytes = random.nextInt(40);
+      int length = random.nextInt(1 << random.nextInt(12));
+      byte[] data = generateBytes(random, count * dataBytes);
+      byte[] plaintexts = generateBytes(random, count * length);
+      byte[] sealed = new byte[count * (length + 16)];
+      cipher.sealBatch(count, data, dataBytes, plaintexts, length, sealed, 0);
+      for (int index = 0; index < count; index++) {
+        assertThat(copyElement(sealed, index, length + 16))
+            .isEqualTo(
+                cipher.sealMessage(
+                    copyElement(data, index, dataBytes), copyElement(plaintexts, index, length)));
+      }
+
+      int modifiedIndex = random.nextInt(count);
+      sealed[modifiedIndex * (length + 16) + random.nextInt(length + 16)] ^= 1;
+      byte[] opened = new byte[plaintexts.length];
+      assertThat(cipher.openBatch(count, data, dataBytes, sealed, opened, length))
+          .isEqualTo((int) ((1L << count) - 1) & ~(1 << modifiedIndex));
+      Arrays.fill(plaintexts, modifiedIndex * length, (modifiedIndex + 1) * length, (byte) 0);
+      assertThat(opened).isEqualTo(plaintexts);
+    }
+  }
+
+  private static byte[] copyElement(byte[] elements, int index, int length) {
+    return Arrays.copyOfRange(elements, index * length, (index + 1) * length);
   }
 
   private static byte[] generateBytes(Random random, int length) {
