@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,8 +37,9 @@ class RecordCipherTest {
   @CsvSource({
     "1, 0, ''",
     "511, 2000, application/fhir+json",
-    "36, 65480, x-custom/type",
-    "36, 65536, text/plain",
+    "36, 16346, text/plain",
+    "36, 16347, text/plain",
+    "36, 32715, x-custom/type",
     "36, 16777216, x-custom/type"
   })
   void recordOpensAfterKeyRotation(int idBytes, int bodyBytes, String typeText) {
@@ -80,6 +82,22 @@ class RecordCipherTest {
       blocks[0][index] ^= 1;
     }
     assertThat(cipher.openRecord(1, 2, 3, high, low, blocks).body()).isEqualTo(BODY);
+  }
+
+  @Test
+  void exchangedOrDroppedSegmentsDoNotOpen() {
+    Sealed sealed = cipher.sealRecord(1, 2, 3, ID, new byte[60_000], MediaType.NONE, random);
+    int segmentBytes = (16 << 10) + 16;
+    byte[] bytes = sealed.ciphertext();
+    byte[] first = Arrays.copyOf(bytes, segmentBytes);
+    byte[] second = Arrays.copyOfRange(bytes, segmentBytes, 2 * segmentBytes);
+    byte[] third = Arrays.copyOfRange(bytes, 2 * segmentBytes, 3 * segmentBytes);
+    byte[] last = Arrays.copyOfRange(bytes, 3 * segmentBytes, bytes.length);
+    Function<byte[][], Opened> open =
+        blocks -> cipher.openRecord(1, 2, 3, sealed.saltHigh(), sealed.saltLow(), blocks);
+    assertThat(open.apply(new byte[][] {first, second, third, last})).isNotNull();
+    assertThat(open.apply(new byte[][] {first, third, second, last})).isNull();
+    assertThat(open.apply(new byte[][] {first, second, third})).isNull();
   }
 
   @Test
