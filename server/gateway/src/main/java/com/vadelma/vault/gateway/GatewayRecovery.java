@@ -19,6 +19,7 @@ import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.gateway.documents.RecoveredKeyMarker;
 import com.vadelma.vault.gateway.documents.ShardMapFile;
+import com.vadelma.vault.gateway.membership.EngineLimits;
 import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.gateway.membership.NodeProbe;
 import com.vadelma.vault.gateway.routing.ShardMap;
@@ -79,6 +80,7 @@ public final class GatewayRecovery {
    */
   public static void recoverGateways(
       List<GatewayConfig> configs, Options options, Listener listener) throws IOException {
+    configs.forEach(config -> new EngineLimits(config).checkRecovery());
     try (var resources = new Resources()) {
       List<MemberSeed> seeds = new ArrayList<>();
       for (GatewayConfig config : configs) {

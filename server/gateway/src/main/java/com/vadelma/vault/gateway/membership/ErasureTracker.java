@@ -146,6 +146,11 @@ final class ErasureTracker {
                 .formatted(retainingShards);
   }
 
+  /** Records why no {@link Observation} can be made. */
+  void setObstacle(String reason) {
+    obstacle = reason;
+  }
+
   /** Blocks while it queries the storage members. */
   void addObservation(Observation observation) {
     var tokensByNode = new HashMap<String, Response.Labels>();

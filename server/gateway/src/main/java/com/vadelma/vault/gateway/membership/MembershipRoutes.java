@@ -61,7 +61,7 @@ public final class MembershipRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.ofMonitoring("/v1/cluster", _ -> Reply.ofJson(200, inspector.inspectCluster())),
-        splitter.getRoute(inspector, config::readPostgresqlConnection),
+        splitter.getRoute(inspector, config),
         splitter.getMapRoute(),
         Route.ofAdmin(
             "POST",

@@ -1,8 +1,8 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.EventLoopScheduler;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
@@ -105,26 +105,22 @@ public final class ShardSplitter implements AutoCloseable {
     return shardMap.get();
   }
 
-  Route getRoute(
-      ClusterInspector inspector, Function<String, PostgresqlConnection> settingsReader) {
+  Route getRoute(ClusterInspector inspector, GatewayConfig config) {
     return Route.ofAdmin(
         "PUT",
         "shards",
         Action.CHANGE_MEMBERSHIP,
         request ->
-            Reply.ofJson(
-                200, requestSplit(request.parseBody(Target.class), inspector, settingsReader)));
+            Reply.ofJson(200, requestSplit(request.parseBody(Target.class), inspector, config)));
   }
 
   /** Repeating a successful request succeeds. */
-  private Target requestSplit(
-      Target target,
-      ClusterInspector inspector,
-      Function<String, PostgresqlConnection> settingsReader)
+  private Target requestSplit(Target target, ClusterInspector inspector, GatewayConfig config)
       throws InterruptedException {
     if (shardMap.get().countShards() == target.shardCount()) {
       return target;
     }
+    new EngineLimits(config).checkSplit();
     // A child on an earlier release cannot list its placeholders, so its parent would never finish.
     if (!shardMap.areAllGatewaysUpgraded() || !supportsPlaceholdersEverywhere()) {
       throw new ProblemException(
@@ -135,7 +131,8 @@ public final class ShardSplitter implements AutoCloseable {
     checkMapIsComplete();
     ShardMap plan = planSplit(shardMap.get(), target.shardCount());
     List<String> obstacles =
-        new SpaceCheck(inspector.inspectCluster()).listSplitObstacles(plan, settingsReader);
+        new SpaceCheck(inspector.inspectCluster())
+            .listSplitObstacles(plan, config::readPostgresqlConnection);
     if (!obstacles.isEmpty()) {
       throw new ProblemException(
           Problem.CONFLICT, "The split is refused: " + String.join("; ", obstacles) + ".");
