@@ -1,0 +1,258 @@
+package com.vadelma.vault.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.storage.arrays.ArrayStore;
+import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
+import com.vadelma.vault.storage.arrays.ExtentKeys;
+import com.vadelma.vault.storage.arrays.StripedArrayStore;
+import com.vadelma.vault.storage.inventory.Inventory;
+import com.vadelma.vault.storage.inventory.InventoryHost;
+import com.vadelma.vault.storage.nodes.NodeProber;
+import com.vadelma.vault.storage.nodes.NodeTable;
+import com.vadelma.vault.storage.nodes.ProviderHealth;
+import com.vadelma.vault.storage.nodes.StorageNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The storage of one leader's epoch: transfers, placement, the providers' health and the inventory.
+ * It is confined to the thread of its environment.
+ */
+public final class ShardStorage {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Counting visits every extent, so it runs only once a second. */
+  private static final int TICKS_PER_EXTENT_COUNT = 20;
+
+  /** The shard's leader. */
+  public interface Host extends InventoryHost {
+    /** Returns the ticket that a reply to a request which is sent now will carry. */
+    long getBarrierTicket();
+
+    /** A node that holds or can take the shard's extents has replied. */
+    void onProviderReplied(int provider, long ticket);
+  }
+
+  /**
+   * The state of one node.
+   *
+   * @param rejectsWrites whether it replies, but rejects or loses its puts
+   * @param extentCount the finished arrays and log extents that the directory places on it
+   */
+  public record NodeReport(
+      String name, boolean reachable, boolean lowSpace, boolean rejectsWrites, int extentCount) {}
+
+  private final Host host;
+  private final StorageMetrics metrics;
+  private final NodeTable table;
+  private final ExtentKeys keys;
+  private final ArrayStore arrays;
+  private final ProviderHealth health;
+  private final NodeProber prober;
+  private final Inventory inventory;
+  private int tickCount;
+
+  public ShardStorage(StorageEnvironment environment, Host host) {
+    this.host = host;
+    metrics = environment.metrics();
+    table = new NodeTable(environment, new NodeListener());
+    keys = new ExtentKeys(environment);
+    arrays = new StripedArrayStore(table, keys);
+    health = new ProviderHealth(table);
+    prober = new NodeProber(table);
+    inventory = new Inventory(table, keys, host);
+  }
+
+  /** Returns a store for a job's thread, which sends no listings, probes or deletions. */
+  public static ArrayStore createArrayStore(StorageEnvironment environment) {
+    return new StripedArrayStore(new NodeTable(environment, null), new ExtentKeys(environment));
+  }
+
+  /** Starts the listings and timers. The directory must have applied the epoch's first entry. */
+  public void start() {
+    table.refreshMembership();
+    inventory.start();
+    health.invalidateSummaries();
+    table.schedule(TICK_NANOS, this::runTick);
+  }
+
+  /** Sends no further request, and runs no further callback. */
+  public void stop() {
+    table.stop();
+  }
+
+  private void runTick() {
+    table.refreshMembership();
+    if (++tickCount % TICKS_PER_EXTENT_COUNT == 0) {
+      inventory.countExtentsByNode();
+      health.invalidateSummaries();
+      keys.forgetRetiredKeys();
+    }
+    prober.sendDueProbes();
+    inventory.runTick();
+    table.schedule(TICK_NANOS, this::runTick);
+  }
+
+  public ArrayStore getArrays() {
+    return arrays;
+  }
+
+  /** Returns whether enough nodes were listed to rule out an empty or outdated directory. */
+  public boolean hasCheckedProviders() {
+    return inventory.hasCheckedProviders();
+  }
+
+  /** Returns whether this leader is deposed or its directory is outdated. It must not serve. */
+  public boolean hasFoundUnknownExtent() {
+    return inventory.hasFoundUnknownExtent();
+  }
+
+  /** Returns whether the directory is outdated although this is the current leader. */
+  public boolean isRecoveryRequired() {
+    return inventory.isRecoveryRequired();
+  }
+
+  public List<Integer> getUnreachableProviders() {
+    return health.getUnreachableProviders();
+  }
+
+  /** Returns whether {@link #selectStripeLayout} has a layout for each provider. */
+  public boolean isWritable() {
+    return health.getUnwritableProviders().isEmpty();
+  }
+
+  /** Returns the providers that reply, but at which no array can be written. */
+  public List<Integer> getUnwritableProviders() {
+    return health.getUnwritableProviders().stream()
+        .filter(provider -> !getUnreachableProviders().contains(provider))
+        .toList();
+  }
+
+  /** Returns whether some provider has no write quorum of nodes outside their reserved space. */
+  public boolean isSpaceLow() {
+    return health.isSpaceLow();
+  }
+
+  /** Probes one responsive node of each provider, and further nodes if that one is late. */
+  public void probeProviders() {
+    prober.probeProviders();
+  }
+
+  /** Returns the layout of a new array, or null without a write quorum or a retry budget. */
+  public @Nullable Layout selectStripeLayout(int provider) {
+    return health.selectStripeLayout(provider);
+  }
+
+  /** Like {@link #selectStripeLayout}, for the whole copies of a log extent's closing shares. */
+  public @Nullable Layout selectCopyLayout(int provider) {
+    return health.selectCopyLayout(provider);
+  }
+
+  /**
+   * Reports the end of an array's write, which another thread's store may have run. The nodes that
+   * missed it get a write probe, and a failure spends the provider's retry budget.
+   *
+   * @param receipt null if the write failed
+   */
+  public void recordWrite(StoredArray array, @Nullable WriteReceipt receipt) {
+    long byteCount = (long) array.slotCount() * array.valueBytes();
+    health.recordWrite(array.provider(), byteCount, receipt != null);
+    for (int column = 0; column < array.layout().nodeIds().size(); column++) {
+      StorageNode node = table.findNode(array.layout(), column);
+      if (node != null && (receipt == null || !isComplete(receipt, column))) {
+        prober.requestWriteProbe(node, Request.Put.Stream.DATA);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the write would survive the loss of any one node: a quorum of the nodes that
+   * acknowledged it is reachable, has not restarted since, and is verified.
+   */
+  public boolean isDurable(WriteReceipt receipt) {
+    Layout layout = receipt.layout();
+    int durableCount = 0;
+    for (int column = 0; column < layout.nodeIds().size(); column++) {
+      StorageNode node = table.findNode(layout, column);
+      boolean isDurable =
+          node != null
+              && isComplete(receipt, column)
+              && node.isReachable()
+              && node.isVerified()
+              && node.hasIncarnation(receipt.incarnations()[column]);
+      durableCount += isDurable ? 1 : 0;
+    }
+    return durableCount >= table.getWriteQuorum(layout);
+  }
+
+  private static boolean isComplete(WriteReceipt receipt, int column) {
+    return (receipt.layout().incompleteColumns() & 1 << column) == 0;
+  }
+
+  /** Deletes {@code array}, whose release the caller has proven, unless it is still referenced. */
+  public void deleteArray(StoredArray array) {
+    inventory.deleteExtent(array.name(), array.layout());
+    metrics.countExtentsDeleted(1);
+  }
+
+  /** Like {@link #deleteArray}, at all four providers. */
+  public void deleteLogExtent(LogExtent extent) {
+    extent.layouts().forEach(layout -> inventory.deleteExtent(extent.name(), layout));
+    metrics.countExtentsDeleted(1);
+  }
+
+  /** Visits every extent, so that a drain never relies on an outdated count. */
+  public List<NodeReport> listNodes() {
+    inventory.countExtentsByNode();
+    return table.getNodes().stream()
+        .map(
+            node ->
+                new NodeReport(
+                    node.getMember().name(),
+                    node.isReachable(),
+                    node.isLowOnSpace(),
+                    node.rejectsWrites(),
+                    node.getExtentCount()))
+        .toList();
+  }
+
+  /** Visits every extent, and counts those with a column that is incomplete or out of service. */
+  public int countDegradedExtents() {
+    return inventory.countDegradedExtents();
+  }
+
+  private final class NodeListener implements NodeTable.Listener {
+    @Override
+    public long getTicket() {
+      return host.getBarrierTicket();
+    }
+
+    @Override
+    public void onNodeReplied(StorageNode node, long ticket) {
+      if (node.isInUse()) {
+        host.onProviderReplied(node.getProvider(), ticket);
+      }
+    }
+
+    @Override
+    public void onNodeRestarted(StorageNode node) {
+      inventory.verifyNode(node);
+    }
+
+    @Override
+    public void onPutFailed(StorageNode node, Request.Put.Stream stream, Response response) {
+      prober.onPutFailed(node, stream, response);
+    }
+
+    @Override
+    public void onHealthChanged() {
+      health.invalidateSummaries();
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package com.vadelma.vault.storage.arrays;
+
+import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.protocol.BufferPut;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
+import com.vadelma.vault.storage.nodes.NodeTable;
+import com.vadelma.vault.storage.nodes.StorageNode;
+
+/**
+ * Sends the puts of one write, and counts their acknowledgements by column. A column is
+ * <em>live</em> until a put fails, its node restarts, or the write abandons it. Sets of columns are
+ * bit masks.
+ */
+final class ColumnWrites {
+  final int quorum;
+
+  private final NodeTable table;
+  private final int provider;
+  private final Layout layout;
+  private final Runnable onResponse;
+  private final int[] outstandingCounts;
+  private final long[] incarnations;
+  private int liveColumns;
+  private int columnsWithIncarnation;
+
+  ColumnWrites(NodeTable table, int provider, Layout layout, Runnable onResponse) {
+    this.table = table;
+    this.provider = provider;
+    this.layout = layout;
+    this.onResponse = onResponse;
+    quorum = table.getWriteQuorum(layout);
+    int columnCount = layout.nodeIds().size();
+    outstandingCounts = new int[columnCount];
+    incarnations = new long[columnCount];
+    liveColumns = (1 << columnCount) - 1;
+  }
+
+  int getLiveColumns() {
+    return liveColumns;
+  }
+
+  boolean hasLostQuorum() {
+    return Integer.bitCount(liveColumns) < quorum;
+  }
+
+  /** Returns the live columns with more than {@code putCount} unanswered puts. */
+  int findColumnsAbove(int putCount) {
+    int columns = 0;
+    for (int column = 0; column < outstandingCounts.length; column++) {
+      columns |= outstandingCounts[column] > putCount ? 1 << column : 0;
+    }
+    return columns & liveColumns;
+  }
+
+  void abandonColumn(int column) {
+    liveColumns &= ~(1 << column);
+  }
+
+  void sendPut(int column, BufferPut put) {
+    StorageNode node = table.findNode(layout, column);
+    if (node == null) {
+      abandonColumn(column);
+      return;
+    }
+    outstandingCounts[column]++;
+    table.sendPut(node, put, response -> handleResponse(column, response));
+  }
+
+  private void handleResponse(int column, Response response) {
+    outstandingCounts[column]--;
+    // A node that restarted between two puts may have lost the first one.
+    if (response instanceof Response.Done done
+        && ((columnsWithIncarnation & 1 << column) == 0
+            || incarnations[column] == done.state().incarnation())) {
+      columnsWithIncarnation |= 1 << column;
+      incarnations[column] = done.state().incarnation();
+    } else {
+      abandonColumn(column);
+    }
+    onResponse.run();
+  }
+
+  /** Returns the live columns without an unanswered put. */
+  int getCompleteColumns() {
+    return liveColumns & ~findColumnsAbove(0);
+  }
+
+  /** Call it only after the last put has been sent. */
+  WriteReceipt createReceipt() {
+    int incompleteColumns = ((1 << incarnations.length) - 1) & ~getCompleteColumns();
+    return new WriteReceipt(
+        provider,
+        new Layout(layout.width(), layout.nodeIds(), incompleteColumns),
+        incarnations.clone());
+  }
+}

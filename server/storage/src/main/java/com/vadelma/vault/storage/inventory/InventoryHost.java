@@ -1,0 +1,39 @@
+package com.vadelma.vault.storage.inventory;
+
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.StoredArray;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What the inventory needs of a shard's leader and its committed directory. */
+public interface InventoryHost {
+  /** Runs {@code action} once the leadership has been confirmed after this call. */
+  void awaitBarrier(Runnable action);
+
+  /**
+   * Like {@link #awaitBarrier}, and also waits until the backup of all releases before this call is
+   * proven. The default suits a shard without a backup.
+   */
+  default void awaitProvenReleases(Runnable action) {
+    awaitBarrier(action);
+  }
+
+  /**
+   * Returns whether a majority of the shard's members may have restarted since a leader last
+   * served. A restored disk equals a crashed one, so only then can the directory be outdated.
+   */
+  default boolean mayHaveRestarted() {
+    return true;
+  }
+
+  long getNextExtentCounter();
+
+  /** Returns whether the extent is planned, current, retired or part of the log. */
+  boolean isReferenced(long epoch, long counter);
+
+  /** Visits the finished, unreleased arrays. */
+  void forEachArray(Consumer<StoredArray> visitor);
+
+  /** Returns the unreleased log extents. */
+  List<LogExtent> listLogExtents();
+}

@@ -1,0 +1,171 @@
+package com.vadelma.vault.storage.inventory;
+
+import com.vadelma.vault.crypto.ArrayLabels;
+import com.vadelma.vault.directory.extents.ExtentName;
+import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.Response.ExtentSummary;
+import com.vadelma.vault.storage.nodes.NodeTable;
+import com.vadelma.vault.storage.nodes.StorageNode;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists one node once, and compares its untrusted reply with the directory.
+ *
+ * <p>A name commits before its first put. So an extent whose counter the directory has not reached
+ * was written by a successor, or shows that the directory is outdated. A node can invent such a
+ * label, so it must also list an item of that extent, which it cannot invent.
+ */
+final class ListingCheck {
+  /** Bounds the cost of a listing. The rest counts as missing until the orphans are deleted. */
+  private static final int MAX_SURPLUS_EXTENTS = 1 << 13;
+
+  /** How a check has ended. */
+  sealed interface Outcome {}
+
+  /** The node gave no usable reply. */
+  record Failed() implements Outcome {}
+
+  /** The node holds an authentic extent that is newer than the directory. */
+  record Newer() implements Outcome {}
+
+  /**
+   * The node holds nothing newer than the directory.
+   *
+   * @param lackedCounters the finished arrays of which it lacks items
+   * @param orphans the extents that the directory has released
+   */
+  record Consistent(long incarnation, LongSet lackedCounters, List<ExtentId> orphans)
+      implements Outcome {}
+
+  private final NodeTable table;
+  private final InventoryHost host;
+  private final ArrayLabels labels;
+  private final StorageNode node;
+  private final Consumer<Outcome> onComplete;
+
+  /** Taken before the request, because a listing may overtake the puts of a later array. */
+  private final List<StoredArray> expectedArrays = new ArrayList<>();
+
+  ListingCheck(
+      NodeTable table,
+      InventoryHost host,
+      ArrayLabels labels,
+      StorageNode node,
+      Consumer<Outcome> onComplete) {
+    this.table = table;
+    this.host = host;
+    this.labels = labels;
+    this.node = node;
+    this.onComplete = onComplete;
+  }
+
+  void start() {
+    Integer nodeId = node.getId();
+    host.forEachArray(
+        array -> {
+          if (array.provider() == node.getProvider() && array.layout().nodeIds().contains(nodeId)) {
+            expectedArrays.add(array);
+          }
+        });
+    table.sendRequest(
+        node,
+        new Request.ListExtents(labels.getOwner()),
+        0,
+        response -> {
+          if (response instanceof Response.Extents listing) {
+            compareListing(listing);
+          } else {
+            onComplete.accept(new Failed());
+          }
+        });
+  }
+
+  private void compareListing(Response.Extents listing) {
+    int count = Math.min(listing.extents().size(), node.getExtentCount() + MAX_SURPLUS_EXTENTS);
+    List<ExtentSummary> summaries = listing.extents().subList(0, count);
+    long[] ids = decodeLabels(summaries.stream().map(ExtentSummary::extent).toList());
+    Map<ExtentId, Integer> itemCounts = new HashMap<>();
+    List<ExtentId> orphans = new ArrayList<>();
+    @Nullable ExtentSummary unknown = null;
+    for (int index = 0; index < count; index++) {
+      if (ArrayLabels.getIndex(ids[2 * index + 1]) != ArrayLabels.EXTENT_INDEX) {
+        continue;
+      }
+      ExtentSummary summary = summaries.get(index);
+      var id = new ExtentId(ids[2 * index], ArrayLabels.getCounter(ids[2 * index + 1]));
+      if (id.counter() >= host.getNextExtentCounter()) {
+        // An honest node's largest extent is the surest to have an item that proves it.
+        unknown =
+            unknown != null && unknown.shareCount() >= summary.shareCount() ? unknown : summary;
+      } else if (host.isReferenced(id.epoch(), id.counter())) {
+        itemCounts.put(id, summary.shareCount());
+      } else {
+        orphans.add(id);
+      }
+    }
+    var outcome =
+        new Consistent(listing.state().incarnation(), findLackedArrays(itemCounts), orphans);
+    if (unknown == null) {
+      onComplete.accept(outcome);
+    } else {
+      requestProof(unknown.extent(), outcome);
+    }
+  }
+
+  private LongSet findLackedArrays(Map<ExtentId, Integer> itemCounts) {
+    LongSet lackedCounters = new LongOpenHashSet();
+    for (StoredArray array : expectedArrays) {
+      ExtentName name = array.name();
+      Layout layout = array.layout();
+      int expectedCount = array.slotCount() / (StoredArray.ITEM_SLOTS * layout.width());
+      if (itemCounts.getOrDefault(new ExtentId(name.epoch(), name.counter()), 0) < expectedCount) {
+        lackedCounters.add(name.counter());
+      }
+    }
+    return lackedCounters;
+  }
+
+  private void requestProof(Label extent, Consistent outcomeIfInvented) {
+    table.sendRequest(
+        node,
+        new Request.ListLabels(extent),
+        0,
+        response -> {
+          if (response instanceof Response.Labels items) {
+            boolean isProven =
+                !items.labels().isEmpty() && isItemOf(items.labels().getFirst(), extent);
+            onComplete.accept(isProven ? new Newer() : outcomeIfInvented);
+          } else {
+            onComplete.accept(new Failed());
+          }
+        });
+  }
+
+  private boolean isItemOf(Label item, Label extent) {
+    long[] ids = decodeLabels(List.of(item, extent));
+    return !item.equals(extent)
+        && ids[0] == ids[2]
+        && ArrayLabels.getCounter(ids[1]) == ArrayLabels.getCounter(ids[3]);
+  }
+
+  private long[] decodeLabels(List<Label> encoded) {
+    long[] words = new long[2 * encoded.size()];
+    for (int index = 0; index < encoded.size(); index++) {
+      words[2 * index] = encoded.get(index).high();
+      words[2 * index + 1] = encoded.get(index).low();
+    }
+    labels.decodeLabels(words);
+    return words;
+  }
+}

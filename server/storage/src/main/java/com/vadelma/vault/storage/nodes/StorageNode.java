@@ -1,0 +1,133 @@
+package com.vadelma.vault.storage.nodes;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.TrafficClass;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+
+/** What one thread has observed of one storage node. {@link NodeTable} keeps it up to date. */
+public final class StorageNode {
+  /** Longer than a healthy node's reply to a probe, a round's get or a log batch. */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(25);
+
+  private static final long RECENT_LOSS_NANOS = MILLISECONDS.toNanos(3000);
+
+  StorageMember member;
+
+  /** Whether the node may take new extents. */
+  boolean isEligible;
+
+  boolean isReachable = true;
+  boolean isVerified;
+  boolean areWritesSuspended;
+
+  /** What the node reported with its latest reply; null before the first. */
+  Response.@Nullable NodeState state;
+
+  long lastReplyNanos;
+
+  /** When a request last failed without a reply; meaningless while the node is reachable. */
+  long lastLossNanos;
+
+  /** The unanswered requests of {@link TrafficClass#INTERACTIVE}. */
+  int awaitedRequestCount;
+
+  long awaitedSinceNanos;
+
+  private final int[] lateGetCounts = new int[TrafficClass.values().length];
+  private int extentCount;
+  private LongSet lackedCounters = LongSet.of();
+
+  StorageNode(StorageMember member, boolean isVerified, long nowNanos) {
+    this.member = member;
+    this.isVerified = isVerified;
+    lastReplyNanos = nowNanos;
+  }
+
+  public StorageMember getMember() {
+    return member;
+  }
+
+  public int getId() {
+    return member.id();
+  }
+
+  public int getProvider() {
+    return member.provider();
+  }
+
+  public boolean isReachable() {
+    return isReachable;
+  }
+
+  /** Returns whether the node is unreachable by evidence that is at most a few seconds old. */
+  public boolean hasRecentlyLostRequest(long nowNanos) {
+    return !isReachable && nowNanos - lastLossNanos < RECENT_LOSS_NANOS;
+  }
+
+  /** Returns whether the present incarnation's extents were compared with the directory. */
+  public boolean isVerified() {
+    return isVerified;
+  }
+
+  public boolean hasIncarnation(long incarnation) {
+    return state != null && state.incarnation() == incarnation;
+  }
+
+  /**
+   * Returns whether the node may take new extents or holds one of the shard. Only then does its
+   * reply count as contact with its provider, or drained nodes would hide an outage.
+   */
+  public boolean isInUse() {
+    return isEligible || extentCount > 0;
+  }
+
+  /** Returns how many extents the directory placed on the node at the latest count. */
+  public int getExtentCount() {
+    return extentCount;
+  }
+
+  public void setExtentCount(int extentCount) {
+    this.extentCount = extentCount;
+  }
+
+  /** Returns whether the latest listing lacked items of the finished array {@code counter}. */
+  public boolean lacksArray(long counter) {
+    return lackedCounters.contains(counter);
+  }
+
+  public void setLackedArrays(LongSet counters) {
+    lackedCounters = counters;
+  }
+
+  public boolean isLowOnSpace() {
+    return state != null && state.lowSpace();
+  }
+
+  public boolean acceptsWrites() {
+    return isReachable && !areWritesSuspended;
+  }
+
+  /** Returns whether the node replies, but rejects or loses its puts. */
+  public boolean rejectsWrites() {
+    return isReachable && areWritesSuspended;
+  }
+
+  /** Returns whether the node is unreachable, or a get has exceeded its hedge delay. */
+  public boolean isLate(TrafficClass trafficClass) {
+    return !isReachable || lateGetCounts[trafficClass.ordinal()] > 0;
+  }
+
+  public void addLateGets(TrafficClass trafficClass, int count) {
+    lateGetCounts[trafficClass.ordinal()] += count;
+  }
+
+  /** Returns whether a request that clients wait for would probably wait for this node. */
+  boolean isStalled(long nowNanos) {
+    return isLate(TrafficClass.INTERACTIVE)
+        || (awaitedRequestCount > 0 && nowNanos - awaitedSinceNanos > STALL_NANOS);
+  }
+}
