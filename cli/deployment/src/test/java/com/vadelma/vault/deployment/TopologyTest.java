@@ -88,6 +88,9 @@ class TopologyTest {
           '#replicas = 3'|replicas = 5|gateways|list at least 5
           '#cache_mib = 1024'|cache_mb = 1|cache_mb|use one of [cache_mib,
           '#space_factor = 2'|space_factor = 1|settings|from 1.5 to
+          '#space_factor = 2'|space_factor = "2,5"|settings|set it to a number
+          '#space_factor = 2'|space_factor = true|settings|set it to a number
+          '#space_factor = 2'|space_factor = ""|settings|set it to a number
           '#relocation_floor = 1000'|data_pieces = 0|settings|from 1 to 4
           '#space_factor = 2'|space_factor = "two"|settings|is two; set it to a number
           '#space_factor = 2'|dummy_ratio = 0|settings|from 0.25 to 4
