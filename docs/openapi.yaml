@@ -761,7 +761,14 @@ components:
       properties:
         name: {type: string}
         rights: {type: array, items: {enum: [READ, WRITE, DELETE, ADMIN, MONITOR, EXPORT]}}
-        id_prefixes: {type: [array, "null"], items: {type: string}}
+        id_prefixes:
+          type: [array, "null"]
+          items: {type: string}
+          description: >-
+            An issue stores a prefix without final punctuation, such as east, as east/ and the exact
+            id east. A listing has the stored prefixes, which are compared as bytes.
+        byte_prefixes: {type: boolean, description: Stores the prefixes as they are given.}
+        exact_ids: {type: array, items: {type: string}, readOnly: true, description: Further ids that it may use.}
         requests_per_second: {type: integer, minimum: 0, description: 0 means no limit.}
         expires_at: {type: string, format: date-time}
         id: {type: string, readOnly: true, description: The credential's id in the audit log.}
@@ -788,4 +795,5 @@ components:
              precondition_failed, body_too_large, idempotency_conflict, rate_limited, internal_error,
              overloaded, no_leader, no_quorum, provider_unavailable, disk_full, page_unreadable,
              recovery_required, audit_unavailable, not_ready, outcome_unknown, digest_mismatch,
-             unsupported_encoding, reply_too_large, unsupported_interaction, write_expired]
+             unsupported_encoding, reply_too_large, unsupported_interaction, write_expired,
+             version_not_kept]

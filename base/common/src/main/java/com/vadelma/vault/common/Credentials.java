@@ -48,9 +48,11 @@ public record Credentials(long version, List<Credential> credentials) {
    *
    * @param tokenSha256 the result of {@link #hashToken}
    * @param rights sorted, so that all gateways encode a credential to the same bytes
-   * @param idPrefixes the record ids that it may use; empty for all
+   * @param idPrefixes the leading bytes of the record ids that it may use; empty for all ids
    * @param requestsPerSecond the rate limit at each gateway; 0 for none
    * @param expiresAt in ISO 8601; null for never
+   * @param exactIds further ids that it may use; null for none
+   * @param bytePrefixes whether its issuer asked for prefixes that may end within a name
    */
   public record Credential(
       String name,
@@ -58,7 +60,9 @@ public record Credentials(long version, List<Credential> credentials) {
       @JsonDeserialize(as = TreeSet.class) Set<Right> rights,
       List<String> idPrefixes,
       int requestsPerSecond,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> exactIds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean bytePrefixes) {
     /** Creates a credential that never expires. */
     public Credential(
         String name,
@@ -66,7 +70,7 @@ public record Credentials(long version, List<Credential> credentials) {
         Set<Right> rights,
         List<String> idPrefixes,
         int requestsPerSecond) {
-      this(name, tokenSha256, rights, idPrefixes, requestsPerSecond, null);
+      this(name, tokenSha256, rights, idPrefixes, requestsPerSecond, null, null, null);
     }
 
     /** Returns a credential that may do everything, and that release 0.2.0 understands. */

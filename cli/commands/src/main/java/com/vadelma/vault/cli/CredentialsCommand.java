@@ -9,6 +9,7 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.access.AdminReset;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Grant;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.ListedGrant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,8 +41,14 @@ final class CredentialsCommand {
       @Option(
               names = "--id-prefix",
               paramLabel = "PREFIX",
-              description = "Allow only ids that start with PREFIX. Repeatable.")
+              description =
+                  "Allow only ids that start with PREFIX. One without final punctuation, such as"
+                      + " east, allows east and east/..., but not eastlake/... Repeatable.")
           @Nullable List<String> idPrefixes,
+      @Option(
+              names = "--byte-prefixes",
+              description = "Let each PREFIX end within a name, so that east allows eastlake/...")
+          boolean bytePrefixes,
       @Option(
               names = "--rate",
               paramLabel = "N",
@@ -62,7 +69,8 @@ final class CredentialsCommand {
             rights,
             idPrefixes,
             requestsPerSecond,
-            expiry == null ? null : resolveExpiry(expiry));
+            expiry == null ? null : resolveExpiry(expiry),
+            bytePrefixes ? true : null);
     String token;
     try (VaultClient client = cluster.openClient()) {
       token = new CredentialChanges(client).issueCredential(grant);
@@ -139,10 +147,12 @@ final class CredentialsCommand {
   @Command(name = "list", description = "Print one line of JSON for each credential.")
   void listCredentials(@Mixin ClusterOption cluster) throws IOException {
     try (VaultClient client = cluster.openClient()) {
-      new CredentialChanges(client)
-          .fetchListing()
-          .credentials()
-          .forEach(grant -> System.out.println(Json.toText(grant)));
+      for (ListedGrant grant : new CredentialChanges(client).fetchListing().credentials()) {
+        System.out.println(Json.toText(grant));
+        grant
+            .describeUnsafePrefixes()
+            .ifPresent(text -> System.err.println("vadelma: warning: " + text));
+      }
     }
   }
 

@@ -251,17 +251,20 @@ final class UpgradeCheck {
     }
   }
 
-  /** Release 0.3.0 introduced the export right. */
   private void checkCredentials() {
+    Listing listing = new CredentialChanges(client).fetchListing();
+    listing.credentials().stream()
+        .flatMap(grant -> grant.describeUnsafePrefixes().stream())
+        .forEach(warning -> addFinding(Kind.AFTER, warning));
+    // Release 0.3.0 introduced the export right.
     if (report.gateways().stream()
         .filter(GatewayReport::reachable)
         .map(gateway -> Objects.requireNonNullElse(gateway.version(), Release.FIRST_VERSION))
         .noneMatch(Set.of(Release.FIRST_VERSION, "0.2.0")::contains)) {
       return;
     }
-    byte[] body = client.call(ApiRequest.of("GET", CredentialsCommand.PATH)).getBody();
     List<String> names =
-        Json.fromBytes(body, Listing.class).credentials().stream()
+        listing.credentials().stream()
             .filter(
                 grant ->
                     grant.rights().contains(Right.READ)

@@ -23,7 +23,7 @@ class CredentialChangesTest {
   private static Listing createListing(String id, long version) {
     return new Listing(
         Stream.of("a", "b")
-            .map(name -> new ListedGrant(name, id, Set.of(), List.of(), 0, null))
+            .map(name -> new ListedGrant(name, id, Set.of(), List.of(), 0, null, null, null))
             .toList(),
         version);
   }

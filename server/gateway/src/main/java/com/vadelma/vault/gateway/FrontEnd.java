@@ -190,6 +190,7 @@ final class FrontEnd {
             tls,
             probeTransport,
             documents.getKeyring(),
+            documents.getCredentials(),
             auditRoutes::recordAddition);
     resources.add(membershipRoutes.startMonitor(metrics));
     routes.addAll(membershipRoutes.getRoutes());

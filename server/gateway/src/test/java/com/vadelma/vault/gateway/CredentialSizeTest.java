@@ -32,7 +32,7 @@ class CredentialSizeTest extends FakeClusterTestBase {
           new Credential(name, Credentials.hashToken(name), Set.of(Right.READ), PREFIXES, 0));
     }
     document.updateValue(current -> new Credentials(current.version() + 1, credentials));
-    String grant = Json.toText(new Grant("excess", Set.of(Right.READ), PREFIXES, 0, null));
+    String grant = Json.toText(new Grant("excess", Set.of(Right.READ), PREFIXES, 0, null, null));
 
     assertProblem(cluster.send(createPost(0, "credentials", grant)), 409, "conflict");
     for (int gateway = 0; gateway < FakeCluster.GATEWAY_COUNT; gateway++) {

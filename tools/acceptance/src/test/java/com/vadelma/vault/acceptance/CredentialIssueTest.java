@@ -53,6 +53,24 @@ class CredentialIssueTest {
   }
 
   @Test
+  void listShowsHowAPrefixWithoutASeparatorIsStored(TestCluster cluster) throws IOException {
+    cluster
+        .runCli("credentials", "issue", "east", "--rights=read", "--id-prefix=east")
+        .assertSuccess();
+    cluster
+        .runCli(
+            "credentials", "issue", "mrn", "--rights=read", "--id-prefix=mrn", "--byte-prefixes")
+        .assertSuccess();
+
+    CommandResult listing = cluster.runCli("credentials", "list").assertSuccess();
+
+    assertThat(listing.getText())
+        .containsPattern("\"id_prefixes\":\\[\"east/\"].*\"exact_ids\":\\[\"east\"]")
+        .containsPattern("\"id_prefixes\":\\[\"mrn\"].*\"byte_prefixes\":true");
+    assertThat(listing.errorText()).isEmpty();
+  }
+
+  @Test
   void conflictAfterAnUnknownAttemptNamesTheLostToken(TestCluster cluster, @TempDir Path directory)
       throws Exception {
     HttpsServer server = startServer(cluster, this::handleRequest);

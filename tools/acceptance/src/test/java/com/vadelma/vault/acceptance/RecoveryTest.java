@@ -172,7 +172,7 @@ class RecoveryTest {
 
   private static String issueToken(TestCluster cluster, String name) {
     byte[] grant =
-        Json.toBytes(new Grant(name, EnumSet.of(Right.READ, Right.WRITE), null, 0, null));
+        Json.toBytes(new Grant(name, EnumSet.of(Right.READ, Right.WRITE), null, 0, null, null));
     return cluster
         .client
         .call(ApiRequest.of("POST", "/v1/admin/credentials").withBody(grant))

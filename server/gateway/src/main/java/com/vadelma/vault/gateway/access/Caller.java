@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated credential and its rate limit at this gateway. Thread-safe. */
@@ -18,18 +19,21 @@ public final class Caller {
   private final long expiryMillis;
   private final String credentialId;
   private final List<byte[]> idPrefixes;
+  private final List<byte[]> exactIds;
   private final @Nullable Bucket bucket;
 
   Caller(Credential credential) {
     this.credential = credential;
     expiryMillis = credential.parseExpiryMillis();
     credentialId = computeCredentialId(credential);
-    idPrefixes =
-        credential.idPrefixes().stream()
-            .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
-            .toList();
+    idPrefixes = encodeAll(credential.idPrefixes());
+    exactIds = encodeAll(Objects.requireNonNullElse(credential.exactIds(), List.of()));
     int rate = credential.requestsPerSecond();
     bucket = rate == 0 ? null : createBucket(rate);
+  }
+
+  private static List<byte[]> encodeAll(List<String> texts) {
+    return texts.stream().map(text -> text.getBytes(StandardCharsets.UTF_8)).toList();
   }
 
   /** Returns the token bucket of a rate limit, whose burst is one second. */
@@ -91,7 +95,7 @@ public final class Caller {
         return true;
       }
     }
-    return idPrefixes.isEmpty();
+    return idPrefixes.isEmpty() || exactIds.stream().anyMatch(each -> Arrays.equals(each, id));
   }
 
   /** Counts one request, or returns false if it would exceed the rate limit. */

@@ -7,6 +7,7 @@ import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.access.IdPrefixes;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.documents.BackupFailedException;
 import com.vadelma.vault.gateway.documents.ReplicatedDocument;
@@ -23,6 +24,7 @@ import java.time.format.DateTimeParseException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -38,7 +40,10 @@ public final class CredentialRoutes {
   private static final int MAX_CREDENTIALS = 1000;
   private static final int MAX_PREFIXES = 32;
 
-  /** Fits into one message between gateways, and holds the most credentials without escapes. */
+  /**
+   * Fits into one message between gateways, and holds the most credentials with prefixes of 128
+   * bytes.
+   */
   private static final int MAX_DOCUMENT_BYTES = 9_000_000;
 
   private static final Duration MAX_LIFETIME = Duration.ofDays(36_525);
@@ -53,7 +58,8 @@ public final class CredentialRoutes {
       Set<Right> rights,
       @Nullable List<String> idPrefixes,
       int requestsPerSecond,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean bytePrefixes) {}
 
   /** A {@link Grant} with the id that the audit log records, which release 0.2.0 omits. */
   public record ListedGrant(
@@ -62,7 +68,19 @@ public final class CredentialRoutes {
       Set<Right> rights,
       List<String> idPrefixes,
       int requestsPerSecond,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> exactIds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean bytePrefixes) {
+    /** Returns a warning if a prefix admits longer names, which its issuer did not ask for. */
+    public Optional<String> describeUnsafePrefixes() {
+      List<String> prefixes = IdPrefixes.listUnsafePrefixes(idPrefixes, bytePrefixes);
+      return prefixes.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              "credential %s has the id prefixes %s without a final separator, so it also reaches longer names, as east reaches eastlake/; issue a replacement, and revoke it"
+                  .formatted(name, Json.toText(prefixes)));
+    }
+  }
 
   /** The only place where a token ever appears. */
   public record IssuedToken(String name, String token) {}
@@ -95,7 +113,9 @@ public final class CredentialRoutes {
                         each.rights(),
                         each.idPrefixes(),
                         each.requestsPerSecond(),
-                        each.expiresAt()))
+                        each.expiresAt(),
+                        each.exactIds(),
+                        each.bytePrefixes()))
             .toList();
     return Reply.ofJson(200, new Listing(grants, current.version()));
   }
@@ -202,13 +222,17 @@ public final class CredentialRoutes {
     checkArgument(
         grant.requestsPerSecond() >= 0 && grant.requestsPerSecond() <= MAX_REQUESTS_PER_SECOND,
         "requests_per_second must be 0 (no limit) to " + MAX_REQUESTS_PER_SECOND);
+    boolean bytePrefixes = Boolean.TRUE.equals(grant.bytePrefixes());
+    List<String> exactIds = IdPrefixes.listUnsafePrefixes(prefixes, bytePrefixes);
     return new Credential(
         grant.name(),
         Credentials.hashToken(token),
         EnumSet.copyOf(grant.rights()),
-        prefixes,
+        bytePrefixes ? prefixes : prefixes.stream().map(IdPrefixes::terminatePrefix).toList(),
         grant.requestsPerSecond(),
-        grant.expiresAt() == null ? null : parseExpiry(grant.expiresAt()).toString());
+        grant.expiresAt() == null ? null : parseExpiry(grant.expiresAt()).toString(),
+        exactIds.isEmpty() ? null : exactIds,
+        bytePrefixes ? true : null);
   }
 
   private static Instant parseExpiry(String text) {

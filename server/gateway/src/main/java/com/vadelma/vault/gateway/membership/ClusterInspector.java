@@ -1,7 +1,9 @@
 package com.vadelma.vault.gateway.membership;
 
+import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.gateway.access.IdPrefixes;
 import com.vadelma.vault.gateway.documents.DocumentCopyCheck;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.routing.PeerCaller;
@@ -28,6 +30,7 @@ final class ClusterInspector {
 
   private final GatewayConfig config;
   private final Supplier<Membership> membershipSource;
+  private final Supplier<Credentials> credentialsSource;
   private final ShardSplitter splitter;
   private final PeerCaller caller;
   private final NodeProbe probe;
@@ -44,12 +47,14 @@ final class ClusterInspector {
   ClusterInspector(
       GatewayConfig config,
       Supplier<Membership> membership,
+      Supplier<Credentials> credentialsSource,
       ShardSplitter splitter,
       PeerCaller caller,
       NodeProbe probe,
       ErasureProbe erasureProbe) {
     this.config = config;
     this.membershipSource = membership;
+    this.credentialsSource = credentialsSource;
     this.splitter = splitter;
     this.caller = caller;
     this.probe = probe;
@@ -195,6 +200,7 @@ final class ClusterInspector {
     lastObservation = snapshot.createObservation(start).filter(_ -> isSettled);
     lastRetainingShards = isSettled ? snapshot.listShardsWithMovedRecords() : List.of();
     erasureTracker.describeLateErasure(end).ifPresent(snapshot::addWarning);
+    IdPrefixes.describeUnsafeCredentials(credentialsSource.get()).ifPresent(snapshot::addWarning);
     return snapshot.createReport(end, erasureTracker.getErasedBefore(), splitSteps);
   }
 

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.membership;
 
+import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeTls;
@@ -36,6 +37,7 @@ public final class MembershipRoutes {
       NodeTls tls,
       StorageTransport transport,
       Supplier<Keyring> keyringSource,
+      Supplier<Credentials> credentialsSource,
       ObjLongConsumer<String> additionListener) {
     this.additionListener = additionListener;
     this.membership = membership;
@@ -47,6 +49,7 @@ public final class MembershipRoutes {
         new ClusterInspector(
             config,
             membership,
+            credentialsSource,
             splitter,
             caller,
             probe,

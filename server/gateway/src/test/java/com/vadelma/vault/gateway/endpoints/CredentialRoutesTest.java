@@ -26,7 +26,9 @@ class CredentialRoutesTest {
             EnumSet.allOf(Right.class),
             Collections.nCopies(32, character.repeat(256)),
             100_000_000,
-            "2099-01-31T12:00:00.123456789Z");
+            "2099-01-31T12:00:00.123456789Z",
+            null,
+            null);
     return CredentialRoutes.addCredential(
         new Credentials(1, Collections.nCopies(existingCount, credential)), credential);
   }
