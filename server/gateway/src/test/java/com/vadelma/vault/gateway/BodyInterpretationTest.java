@@ -167,6 +167,6 @@ class BodyInterpretationTest extends FakeClusterTestBase {
             .POST(BodyPublishers.ofString(patient));
     var response = cluster.send(request);
     assertThat(response.statusCode()).as("%s", new String(response.body(), UTF_8)).isEqualTo(201);
-    return response.headers().firstValue("location").orElseThrow().replaceFirst("/_history/.*", "");
+    return "/fhir/Patient/" + parseJson(response).path("id").asText();
   }
 }

@@ -10,6 +10,7 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.SplitStatus;
+import com.vadelma.vault.shard.api.WriteEffect;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +92,9 @@ final class FakeShard implements Shard {
       if (store.idempotencyKey() != null) {
         firstResults.put(
             store.idempotencyKey().withoutFingerprint(),
-            new FirstResult(store.idempotencyKey().fingerprint(), outcome));
+            new FirstResult(
+                store.idempotencyKey().fingerprint(),
+                new Outcome.Stored(lastVersion, created, WriteEffect.REPEATED)));
       }
       return outcome;
     }

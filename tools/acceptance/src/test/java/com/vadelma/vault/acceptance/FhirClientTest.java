@@ -20,6 +20,7 @@ import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.deployment.Polling;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -231,9 +232,10 @@ class FhirClientTest {
             .withHeader("Idempotency-Key", "fhir-create")
             .withBody("{\"resourceType\":\"Basic\"}".getBytes(UTF_8));
 
-    assertThat(cluster.client.call(create).getHeader("location"))
+    // The client may send the repetition to another gateway, which the host then names.
+    assertThat(URI.create(cluster.client.call(create).getHeader("location")).getPath())
         .startsWith("/fhir/Basic/")
-        .isEqualTo(cluster.client.call(create).getHeader("location"));
+        .isEqualTo(URI.create(cluster.client.call(create).getHeader("location")).getPath());
     byte[] otherBody = "{\"resourceType\":\"Basic\",\"language\":\"fi\"}".getBytes(UTF_8);
     assertThatThrownBy(() -> cluster.client.call(create.withBody(otherBody)))
         .hasMessageStartingWith("status 422");

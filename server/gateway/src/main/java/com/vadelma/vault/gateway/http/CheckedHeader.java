@@ -20,6 +20,7 @@ enum CheckedHeader {
   IF_NONE_EXIST("If-None-Exist"),
   EXPECT("Expect"),
   PREFER("Prefer"),
+  SECURITY_CONTEXT("X-Security-Context"),
   METHOD(ApiHeaders.METHOD),
   REQUEST_ID(ApiHeaders.REQUEST_ID),
   START_TIME(ApiHeaders.START_TIME),
@@ -90,7 +91,7 @@ enum CheckedHeader {
           throw createFailure("must be true, on a HEAD for one record. Correct it.");
         }
       }
-      case PREFER -> {}
+      case PREFER, SECURITY_CONTEXT -> {} // See FhirResourceCall.
       case EXPECT -> throw createFailure("supports only 100-continue. Remove it.");
       case X_HTTP_METHOD_OVERRIDE, X_HTTP_METHOD, X_METHOD_OVERRIDE ->
           throw createFailure("is not supported. Send the request with that method.");

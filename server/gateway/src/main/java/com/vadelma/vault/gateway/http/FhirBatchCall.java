@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.shard.api.Outcome;
 import io.netty.buffer.ByteBuf;
@@ -44,12 +45,11 @@ final class FhirBatchCall extends BatchCall {
     for (BundleEntry entry : parseEntries(body)) {
       String url = entry.request().url();
       String reference = url.startsWith("/") ? url.substring(1) : url;
-      if (!entry.request().method().equals("GET")
-          || !FhirTarget.REFERENCE.matcher(reference).matches()) {
+      if (!entry.request().method().equals("GET") || !FhirTarget.isReference(reference)) {
         throw new ProblemException(
             Problem.UNSUPPORTED_INTERACTION,
-            "entry[%d] is not GET Type/id. A batch takes only reads; send each write by itself."
-                .formatted(ids.size()));
+            "entry[%d] is not GET Type/id, where an id is %s. A batch only reads current versions; send each other request by itself."
+                .formatted(ids.size(), FhirNames.ID_RULE));
       }
       if (entry.request().ifMatch() != null) {
         throw new ProblemException(

@@ -41,9 +41,10 @@ final class FhirMetadataCall extends ApiCall {
               .addObject()
               .put("type", type)
               .put("versioning", "versioned-update")
+              .put("readHistory", false)
               .put("updateCreate", true)
               .putArray("interaction");
-      for (String code : List.of("read", "create", "update", "delete")) {
+      for (String code : List.of("read", "vread", "create", "update", "delete")) {
         interactions.addObject().put("code", code);
       }
     }

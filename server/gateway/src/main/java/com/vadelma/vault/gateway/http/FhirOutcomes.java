@@ -1,11 +1,21 @@
 package com.vadelma.vault.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.Json;
 
 /** Expresses a {@link Problem} as a FHIR OperationOutcome. */
 final class FhirOutcomes {
+  /** The body of a successful write that prefers an OperationOutcome. */
+  static final byte[] STORED =
+      """
+      {"resourceType":"OperationOutcome","issue":[{"severity":"information",\
+      "code":"informational","diagnostics":"The resource is stored."}]}\
+      """
+          .getBytes(UTF_8);
+
   private FhirOutcomes() {}
 
   /** Returns {@code reply} with an OperationOutcome as its body if it is an error. */
@@ -35,7 +45,9 @@ final class FhirOutcomes {
   }
 
   private static String selectIssueType(Problem problem) {
-    if (problem == Problem.UNSUPPORTED_INTERACTION) {
+    if (problem == Problem.UNSUPPORTED_INTERACTION
+        || problem == Problem.UNKNOWN_PATH
+        || problem == Problem.VERSION_NOT_KEPT) {
       return "not-supported";
     }
     return switch (problem.getStatus()) {

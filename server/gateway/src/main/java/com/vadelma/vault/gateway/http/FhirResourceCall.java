@@ -2,29 +2,51 @@ package com.vadelma.vault.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.crypto.MediaType;
+import com.vadelma.vault.shard.api.Outcome;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Date;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A FHIR read, create, update or delete, which is a request for the record {@code Type/id}. */
 final class FhirResourceCall extends RecordCall {
   private static final String WEAK_PREFIX = "W/";
   private static final MediaType STORED_TYPE = MediaType.fromText(FhirResource.MEDIA_TYPE);
-  private static final Reply OLD_VERSION =
+  private static final AsciiString SECURITY_CONTEXT_HEADER =
+      AsciiString.cached("x-security-context");
+  private static final Reply UNKNOWN_TYPE =
       Reply.ofProblem(
-          Problem.RECORD_NOT_FOUND,
-          "Only the current version is kept. Read the resource without _history.");
+          Problem.UNKNOWN_PATH,
+          "The type in the URL is not a resource type of FHIR R4, and nothing was changed. Check"
+              + " its spelling and case against /fhir/metadata. Records of other types are under"
+              + " /v1/records/.");
+  private static final Reply INVALID_BINARY =
+      Reply.ofProblem(
+          Problem.CONFLICT,
+          "The stored Binary has an invalid contentType, securityContext or data. Read it with"
+              + " Accept: application/fhir+json.");
 
   private final FhirTarget target;
   private volatile String resourceId;
 
-  /** The resource of a write whose response must contain it. */
-  private volatile byte[] representation = Reply.NO_BODY;
+  /** The record of a write, until its response is converted. */
+  private volatile byte[] writtenRecord = Reply.NO_BODY;
+
+  /** Whether {@link #writtenRecord} may have another {@code meta.lastUpdated} than was stored. */
+  private volatile boolean isWriteTimeUnknown;
+
+  private volatile @Nullable Instant lastModified;
+  private volatile @Nullable String securityContext;
 
   FhirResourceCall(LoopContext context, RequestHead head, FhirTarget target) {
     super(context, head, selectRecordMethod(head.method, target));
@@ -63,7 +85,14 @@ final class FhirResourceCall extends RecordCall {
       head.ifNoneMatch = "*";
     }
     super.admitRequest();
+    // A read goes on, because 404 would be wrong for a record that exists.
+    if (!head.isRead() && !FhirNames.isResourceType(target.type())) {
+      throw new ProblemException(UNKNOWN_TYPE);
+    }
     FhirTarget.checkQuery(head);
+    if (head.allowsBody()) {
+      FhirWrite.checkSecurityContext(head, target);
+    }
   }
 
   private String formatRecordId() {
@@ -72,6 +101,12 @@ final class FhirResourceCall extends RecordCall {
 
   @Override
   byte[] decodeId() {
+    if (!FhirNames.isValidId(resourceId)) {
+      throw new ProblemException(
+          Problem.INVALID_ID,
+          "A FHIR id is %s. Correct the id. A record with another id is under /v1/records/."
+              .formatted(FhirNames.ID_RULE));
+    }
     return formatRecordId().getBytes(UTF_8);
   }
 
@@ -88,13 +123,7 @@ final class FhirResourceCall extends RecordCall {
     }
     setMediaType(STORED_TYPE);
     if (target.id() == null && head.idempotencyKey != null) {
-      parseRequest(
-          body,
-          exchange,
-          this::encodeRecord,
-          record ->
-              reserveIdempotencyKey(
-                  record, exchange, () -> createKeyedResource(body, record, exchange)));
+      parseWrite(body, exchange, write -> createKeyedResource(body, write, exchange));
     } else {
       storeResource(body, exchange);
     }
@@ -105,78 +134,115 @@ final class FhirResourceCall extends RecordCall {
    * A repetition thus makes no second record, and a key that is reused after its expiry does not
    * give the id to another resource.
    */
-  private void createKeyedResource(byte[] body, byte[] reservedRecord, Exchange exchange) {
-    resourceId = deriveId(NO_ID, resourceId.getBytes(UTF_8), reservedRecord);
-    if (tryUpdateId()) {
-      storeResource(body, exchange);
-    } else {
-      exchange.sendReply(Reply.ofProblem(Problem.FORBIDDEN));
-    }
+  private void createKeyedResource(byte[] body, FhirWrite reserved, Exchange exchange) {
+    String derivedId = deriveId(NO_ID, resourceId.getBytes(UTF_8), reserved.undatedRecord());
+    reserveIdempotencyKey(
+        reserved.record(),
+        exchange,
+        () -> {
+          resourceId = derivedId;
+          if (tryUpdateId()) {
+            storeResource(body, exchange);
+          } else {
+            exchange.sendReply(Reply.ofProblem(Problem.FORBIDDEN));
+          }
+        });
   }
 
   private void storeResource(byte[] body, Exchange exchange) {
+    parseWrite(body, exchange, write -> super.executeRequest(write.record(), exchange));
+  }
+
+  private void parseWrite(byte[] body, Exchange exchange, Consumer<FhirWrite> action) {
     parseRequest(
-        body, exchange, this::encodeRecord, record -> super.executeRequest(record, exchange));
+        body,
+        exchange,
+        bytes -> FhirWrite.parseBody(head, target, resourceId, bytes),
+        write -> {
+          setFingerprintBody(write.undatedRecord());
+          writtenRecord = write.record();
+          action.accept(write);
+        });
   }
 
-  private byte[] encodeRecord(byte[] requestBody) {
-    byte[] body = requestBody;
-    if (target.type().equals(FhirBinary.TYPE) && FhirBinary.isContentType(head.contentType)) {
-      body = FhirBinary.encodeResource(resourceId, Objects.requireNonNull(head.contentType), body);
-    }
-    FhirResource resource = FhirResource.parseBody(body);
-    if (resource == null) {
-      throw new ProblemException(
-          Problem.INVALID_ARGUMENT,
-          "The body is not a FHIR resource in JSON and UTF-8, without a byte order mark or repeated keys, and with at most %d distinct keys of %d bytes. XML is not supported. Send application/fhir+json."
-              .formatted(FhirResource.MAX_DISTINCT_KEYS, ClientJson.MAX_KEY_BYTES));
-    }
-    if (!resource.getType().equals(target.type())
-        || (target.id() != null && !resourceId.equals(resource.getId()))) {
-      throw new ProblemException(
-          Problem.INVALID_ARGUMENT,
-          "The resourceType or id of the body differs from the URL's. Make them equal.");
-    }
-
-    if (head.checkedHeaders
-        .getOrDefault(CheckedHeader.PREFER, "")
-        .contains("return=representation")) {
-      representation = body;
-    }
-    return target.id() == null ? resource.encodeWith(resourceId, 0) : body;
-  }
-
-  /** Leaves room for the id that a create adds. */
+  /** Takes the time of a repeated write from the version that its first attempt stored. */
   @Override
-  int getMaxBodyBytes() {
-    return super.getMaxBodyBytes() - (target.id() == null ? 64 : 0);
+  void sendOutcome(Outcome outcome, Exchange exchange) {
+    if (!(outcome instanceof Outcome.Stored stored
+        && stored.effect() != null
+        && stored.effect().repeated())) {
+      super.sendOutcome(outcome, exchange);
+      return;
+    }
+    fetchVersion(
+        stored.version(),
+        fetched -> {
+          if (fetched instanceof Outcome.Found found) {
+            writtenRecord = found.body();
+          } else {
+            isWriteTimeUnknown = true;
+          }
+          super.sendOutcome(outcome, exchange);
+        });
   }
 
   @Override
   int countConvertedBytes(Reply reply) {
-    return reply.version() == 0 ? 0 : reply.body().length + representation.length;
+    return reply.version() == 0 ? 0 : reply.body().length + writtenRecord.length;
   }
 
   @Override
   Reply convertReply(Reply reply) {
+    byte[] record = writtenRecord;
+    writtenRecord = Reply.NO_BODY;
+    if (head.isRead()) {
+      return FhirOutcomes.convertProblem(convertRead(reply));
+    }
+    return head.allowsBody() && reply.version() != 0
+        ? convertWrite(reply, record)
+        : FhirOutcomes.convertProblem(reply);
+  }
+
+  private Reply convertWrite(Reply reply, byte[] record) {
+    FhirResource written = Objects.requireNonNull(FhirResource.parseBody(record));
+    if (isWriteTimeUnknown) {
+      written = Objects.requireNonNull(FhirResource.parseBody(written.encodeWithoutLastUpdated()));
+    }
+    lastModified = written.parseLastUpdated();
+    return switch (FhirReturnPreference.parseHeader(
+        head.checkedHeaders.getOrDefault(CheckedHeader.PREFER, ""))) {
+      case REPRESENTATION ->
+          reply.withContent(
+              FhirResource.MEDIA_TYPE, written.encodeWith(resourceId, reply.version()));
+      case OPERATION_OUTCOME -> reply.withContent(FhirResource.MEDIA_TYPE, FhirOutcomes.STORED);
+      case MINIMAL -> reply;
+    };
+  }
+
+  private Reply convertRead(Reply reply) {
+    boolean isAbsent = reply.problem() == Problem.RECORD_NOT_FOUND;
+    if (isAbsent && !FhirNames.isResourceType(target.type())) {
+      return UNKNOWN_TYPE;
+    }
     if (reply.version() != 0
         && target.version() != null
         && !target.version().equals(formatVersion(reply))) {
-      return FhirOutcomes.convertProblem(OLD_VERSION);
+      return Reply.ofProblem(Problem.VERSION_NOT_KEPT);
     }
-    byte[] record = representation;
-    representation = Reply.NO_BODY;
-    if (record.length > 0 && reply.version() != 0) {
-      FhirResource written = Objects.requireNonNull(FhirResource.parseBody(record));
-      return reply.withContent(
-          FhirResource.MEDIA_TYPE, written.encodeWith(resourceId, reply.version()));
-    }
-    if (reply.status() != 200 || !head.isRead()) {
-      return FhirOutcomes.convertProblem(reply);
-    }
-    FhirResource resource = FhirResource.parseRecord(reply.body());
+    FhirResource resource = reply.status() == 200 ? FhirResource.parseRecord(reply.body()) : null;
     if (resource == null) {
       return reply;
+    }
+    lastModified = resource.parseLastUpdated();
+    if (resource.getType().equals(FhirBinary.TYPE)
+        && !FhirTarget.hasFormatParameter(head)
+        && FhirBinary.prefersContent(head.accept)) {
+      FhirBinary.Content content = FhirBinary.decodeContent(reply.body());
+      if (content == null) {
+        return INVALID_BINARY;
+      }
+      securityContext = content.securityContext();
+      return reply.withContent(content.contentType(), content.data());
     }
     String storedType = String.valueOf(reply.contentType());
     return reply.withContent(
@@ -194,10 +260,23 @@ final class FhirResourceCall extends RecordCall {
         reply,
         (name, value) ->
             headers.accept(name, name.equals(HttpHeaderNames.ETAG) ? WEAK_PREFIX + value : value));
-    if (head.allowsBody() && reply.version() != 0) {
+    if (reply.version() == 0) {
+      return;
+    }
+    if (head.allowsBody()) {
       headers.accept(
           HttpHeaderNames.LOCATION,
-          FhirTarget.BASE_PATH + "/" + formatRecordId() + "/_history/" + formatVersion(reply));
+          FhirTarget.formatBaseUrl(head)
+              + "/"
+              + formatRecordId()
+              + "/_history/"
+              + formatVersion(reply));
+    }
+    if (lastModified != null) {
+      headers.accept(HttpHeaderNames.LAST_MODIFIED, DateFormatter.format(Date.from(lastModified)));
+    }
+    if (securityContext != null) {
+      headers.accept(SECURITY_CONTEXT_HEADER, securityContext);
     }
   }
 }

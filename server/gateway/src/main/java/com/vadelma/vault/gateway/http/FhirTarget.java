@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
+import com.vadelma.vault.common.FhirNames;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,8 +18,12 @@ import org.jspecify.annotations.Nullable;
 record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable String version) {
   static final String BASE_PATH = "/fhir";
   private static final String TYPE = "[A-Z][A-Za-z]{0,63}";
-  private static final String ID = "[A-Za-z0-9.-]{1,64}";
-  static final Pattern REFERENCE = Pattern.compile(TYPE + "/" + ID);
+
+  /** Any segment but an interaction or operation, so that a refusal can name an invalid id. */
+  private static final String ID = "(?!(?:_history|_search)\\b|\\$|%24)[^/]++";
+
+  private static final Pattern REFERENCE = Pattern.compile(TYPE + "/(.+)");
+  private static final Pattern AUTHORITY = Pattern.compile("[\\w.:\\[\\]-]{1,261}");
   private static final Pattern PATH =
       Pattern.compile(
           BASE_PATH
@@ -48,6 +53,24 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
     return isPost && !isMetadata
         ? new FhirBatchCall(context, head, idPrefix)
         : new FhirMetadataCall(context, head, isMetadata);
+  }
+
+  /** Returns whether {@code url} is {@code Type/id} with a valid id. */
+  static boolean isReference(String url) {
+    Matcher reference = REFERENCE.matcher(url);
+    return reference.matches() && FhirNames.isValidId(reference.group(1));
+  }
+
+  /** Returns the URL of {@code /fhir} as the client named it, or its path if it named no host. */
+  static String formatBaseUrl(RequestHead head) {
+    return head.authority != null && AUTHORITY.matcher(head.authority).matches()
+        ? "https://" + head.authority + BASE_PATH
+        : BASE_PATH;
+  }
+
+  /** Returns whether a request that {@link #checkQuery} has accepted overrides Accept. */
+  static boolean hasFormatParameter(RequestHead head) {
+    return head.target.indexOf("_format=", head.getPath().length()) >= 0;
   }
 
   /** Refuses every query parameter that would change the answer. */

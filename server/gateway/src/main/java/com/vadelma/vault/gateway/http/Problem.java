@@ -13,12 +13,17 @@ public enum Problem {
   UNSUPPORTED_INTERACTION(
       400,
       "Search, history, transactions and operations are not supported, since records are indexed"
-          + " only by id. Read Type/id, or send a batch of such reads."),
+          + " only by id. Read Type/id, with the type's exact case, or send a batch of such"
+          + " reads."),
   UNAUTHENTICATED(
       401,
       "The token is missing, unknown, expired or revoked. Send 'Authorization: Bearer TOKEN'."),
   FORBIDDEN(403, "The credential lacks the right, or the id prefix. Ask an administrator for it."),
   RECORD_NOT_FOUND(404, "No record has this id. Check the id, which is compared byte for byte."),
+  VERSION_NOT_KEPT(
+      404,
+      "The resource exists, but this is not its current version, and history is not supported: only"
+          + " the current version is kept. Read the resource without _history."),
   UNKNOWN_PATH(404, "The path does not exist. Records are at /v1/records/{id}."),
   METHOD_NOT_ALLOWED(405, "The path does not support this method. Use one in the Allow header."),
   UPLOAD_STALLED(408, "The body stopped arriving, and nothing was stored. Send the request again."),

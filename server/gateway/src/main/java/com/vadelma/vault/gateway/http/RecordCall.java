@@ -50,8 +50,10 @@ class RecordCall extends ApiCall {
   private MediaType mediaType = MediaType.NONE;
   private WriteDeadline deadline = WriteDeadline.NONE;
   private int shard = -1;
+  private int requestBodyBytes;
   private @Nullable WriteEffect writeEffect;
   private long absenceVersion;
+  private @Nullable Long presetFingerprint;
   private @Nullable CompletableFuture<Void> deleteEvent;
 
   RecordCall(LoopContext context, RequestHead head) {
@@ -83,6 +85,16 @@ class RecordCall extends ApiCall {
   /** Replaces the media type that the request's Content-Type gave. */
   final void setMediaType(MediaType storedType) {
     mediaType = storedType;
+  }
+
+  /**
+   * Identifies repetitions of the request by {@code body}, for a store whose record differs between
+   * attempts. Call it after {@link #setMediaType}.
+   */
+  final void setFingerprintBody(byte[] body) {
+    if (head.idempotencyKey != null || needsProxyKey()) {
+      presetFingerprint = hashRequest(body, true);
+    }
   }
 
   @Override
@@ -187,14 +199,8 @@ class RecordCall extends ApiCall {
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
     RecordTag recordTag = Objects.requireNonNull(tag);
-    Consumer<Outcome> callback =
-        outcome -> {
-          Reply reply = toReply(outcome, exchange);
-          if (reply.problem() == Problem.OVERLOADED) {
-            context.getOverloadControl().recordShardRefusal(shard, body.length);
-          }
-          exchange.sendReply(reply);
-        };
+    requestBodyBytes = body.length;
+    Consumer<Outcome> callback = outcome -> sendOutcome(outcome, exchange);
     if (action == Action.DELETE) {
       deleteEvent = context.getEnvironment().auditLog().announceEvent();
     }
@@ -217,6 +223,24 @@ class RecordCall extends ApiCall {
                 Operation.MAX_BODY_BYTES,
                 watchesAbsence());
     context.getRouter().routeOperation(operation, callback);
+  }
+
+  /** Answers the request with the {@code outcome} of its operation. */
+  void sendOutcome(Outcome outcome, Exchange exchange) {
+    Reply reply = toReply(outcome, exchange);
+    if (reply.problem() == Problem.OVERLOADED) {
+      context.getOverloadControl().recordShardRefusal(shard, requestBodyBytes);
+    }
+    exchange.sendReply(reply);
+  }
+
+  /** Fetches the request's record, which is found only if it still has {@code version}. */
+  final void fetchVersion(long version, Consumer<Outcome> callback) {
+    var hasVersion = new Precondition(new long[] {version}, null);
+    context
+        .getRouter()
+        .routeOperation(
+            new Operation.Fetch(Objects.requireNonNull(tag), hasVersion, false), callback);
   }
 
   private void routeProxiedWrite(byte[] body, Consumer<Outcome> callback) {
@@ -261,7 +285,7 @@ class RecordCall extends ApiCall {
               if (outcome instanceof Outcome.PreconditionFailed) {
                 action.run();
               } else {
-                exchange.sendReply(toReply(outcome, exchange));
+                sendOutcome(outcome, exchange);
               }
             });
   }
@@ -309,6 +333,10 @@ class RecordCall extends ApiCall {
   }
 
   private long computeFingerprint(byte[] body, boolean hashesMediaType) {
+    return presetFingerprint == null ? hashRequest(body, hashesMediaType) : presetFingerprint;
+  }
+
+  private long hashRequest(byte[] body, boolean hashesMediaType) {
     KeyedHash hash = context.getIdempotencyHash();
     byte[] method = encodeText(head.method);
     byte[] ifMatch = encodeText(Arrays.toString(precondition.ifMatch()));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestHead {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString ID_CHECKSUM = AsciiString.cached(IdChecksum.HEADER_NAME);
+  private static final AsciiString AUTHORITY = AsciiString.cached(":authority");
   private static final AsciiString END_USER = AsciiString.cached("vadelma-end-user");
   private static final AsciiString TOKEN_SEED = AsciiString.cached(Route.TOKEN_SEED_HEADER);
   private static final AsciiString CREDENTIAL_ID = AsciiString.cached(Route.CREDENTIAL_ID_HEADER);
@@ -37,6 +38,11 @@ final class RequestHead {
   @Nullable String ifNoneMatch;
   @Nullable String idempotencyKey;
   @Nullable String contentType;
+  @Nullable String accept;
+
+  /** The Host header, or the pseudo-header of HTTP/2 that precedes it. */
+  @Nullable String authority;
+
   @Nullable String idChecksum;
   @Nullable String endUser;
   @Nullable String tokenSeed;
@@ -100,6 +106,11 @@ final class RequestHead {
       idempotencyKey = joinValues(idempotencyKey, value);
     } else if (HttpHeaderNames.CONTENT_TYPE.contentEqualsIgnoreCase(name)) {
       contentType = joinValues(contentType, value);
+    } else if (HttpHeaderNames.HOST.contentEqualsIgnoreCase(name)
+        || AUTHORITY.contentEqualsIgnoreCase(name)) {
+      authority = authority == null ? value.toString() : authority;
+    } else if (HttpHeaderNames.ACCEPT.contentEqualsIgnoreCase(name)) {
+      accept = joinValues(accept, value);
     } else if (ID_CHECKSUM.contentEqualsIgnoreCase(name)) {
       idChecksum = joinValues(idChecksum, value);
     } else if (END_USER.contentEqualsIgnoreCase(name)) {

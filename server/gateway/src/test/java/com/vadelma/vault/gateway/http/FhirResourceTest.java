@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,13 +19,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FhirResourceTest {
   @Test
-  void idAndVersionAreSetInAnyLayoutAndOtherBytesStay() throws IOException {
+  void idAndMetaAreSetInAnyLayoutAndOtherBytesStay() throws IOException {
     var random = new Random(1);
     String value =
         "'value' : {'id':'nested', 'meta':{'versionId':'ä'}, 'dose':1.50e0}".replace('\'', '"');
     List<String> metas =
         List.of(
-            "'x':1", "'meta':{ }", "'meta':{'tag':[]}", "'meta' : {'a':1,'versionId' : '\\u0031'}");
+            "'x':1",
+            "'meta':{ }",
+            "'meta':{'tag':[]}",
+            "'meta' : {'a':1,'versionId' : '\\u0031'}",
+            "'meta':{ 'lastUpdated' : null }",
+            "'meta':{'versionId':4 , 'lastUpdated':'ä'}",
+            "'meta':{'a':',','lastUpdated':-1.50,\n'versionId':true}");
     for (int trial = 0; trial < 500; trial++) {
       var fields =
           new ArrayList<>(
@@ -44,6 +51,15 @@ class FhirResourceTest {
 
       assertThat(Json.MAPPER.readTree(encoded)).as(body).isEqualTo(expected);
       assertThat(encoded).asString(UTF_8).contains(value);
+
+      byte[] dated = FhirResource.parseBody(encoded).encodeWithLastUpdated("new", Instant.EPOCH);
+      expected.withObject("/meta").put("lastUpdated", "1970-01-01T00:00:00.000Z");
+      assertThat(Json.MAPPER.readTree(dated)).as(body).isEqualTo(expected);
+      assertThat(dated).asString(UTF_8).contains(value);
+
+      byte[] undated = FhirResource.parseBody(dated).encodeWithoutLastUpdated();
+      expected.withObject("/meta").remove("lastUpdated");
+      assertThat(Json.MAPPER.readTree(undated)).as(body).isEqualTo(expected);
     }
   }
 
