@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record IdempotencyKey(long high, int low, long fingerprint) {
   /** How long the first result is kept, at least. */
-  static final long RETENTION_MILLIS = 300_000;
+  public static final long RETENTION_MILLIS = 300_000;
 
   /** Returns a value that is equal for all keys with this hash. */
   public IdempotencyKey withoutFingerprint() {

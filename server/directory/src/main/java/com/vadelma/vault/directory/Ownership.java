@@ -21,7 +21,7 @@ public final class Ownership {
 
   private boolean isActivated;
 
-  Ownership() {}
+  public Ownership() {}
 
   public boolean isActivated() {
     return isActivated;
@@ -67,11 +67,11 @@ public final class Ownership {
     return !isActivated && states.isEmpty();
   }
 
-  void activateShard() {
+  public void activateShard() {
     isActivated = true;
   }
 
-  boolean advanceHandover(Handover handover, Handover.State next) {
+  public boolean advanceHandover(Handover handover, Handover.State next) {
     if (!getState(handover).canPrecede(next)) {
       return false;
     }
@@ -83,7 +83,7 @@ public final class Ownership {
     return true;
   }
 
-  Snapshot createSnapshot() {
+  public Snapshot createSnapshot() {
     boolean wasActivated = isActivated;
     var copiedStates = new LinkedHashMap<>(states);
     return output -> {
@@ -98,7 +98,7 @@ public final class Ownership {
     };
   }
 
-  void readSnapshot(DataInputStream input) throws IOException {
+  public void readSnapshot(DataInputStream input) throws IOException {
     isActivated = input.readBoolean();
     for (int count = input.readInt(); count > 0; count--) {
       states.put(

@@ -8,8 +8,8 @@ package com.vadelma.vault.directory;
  * @param previousVersion the version that the command replaced or deleted; otherwise 0
  */
 public record Result(Status status, long version, boolean repeated, long previousVersion) {
-  static final Result APPLIED = new Result(Status.APPLIED, 0, false);
-  static final Result REJECTED = new Result(Status.REJECTED, 0, false);
+  public static final Result APPLIED = new Result(Status.APPLIED, 0, false);
+  public static final Result REJECTED = new Result(Status.REJECTED, 0, false);
 
   /** Stored in snapshots by ordinal: append only. */
   public enum Status {

@@ -19,11 +19,11 @@ public record TableSlice(int index, int count) {
   }
 
   /** Returns the first of the slice's 32-bit positions. */
-  long getStartPosition() {
+  public long getStartPosition() {
     return ((long) index << Integer.SIZE) / count;
   }
 
-  long getEndPosition() {
+  public long getEndPosition() {
     return ((index + 1L) << Integer.SIZE) / count;
   }
 }

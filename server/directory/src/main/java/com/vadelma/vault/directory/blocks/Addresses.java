@@ -30,6 +30,10 @@ public final class Addresses {
 
   private Addresses() {}
 
+  public static boolean isProvider(int provider) {
+    return provider >= 0 && provider < PROVIDER_COUNT;
+  }
+
   public static int toAddress(int handle, int rank) {
     return handle << RANK_BITS | rank;
   }

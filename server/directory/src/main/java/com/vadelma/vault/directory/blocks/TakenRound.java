@@ -1,5 +1,10 @@
 package com.vadelma.vault.directory.blocks;
 
+import com.vadelma.vault.directory.tables.Streams;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+
 /** The steps of one committed round. Immutable. A {@code stepIndex} counts from its first step. */
 public final class TakenRound {
   private final long firstStep;
@@ -8,7 +13,7 @@ public final class TakenRound {
   private final byte[] realTiers;
 
   /** Takes ownership of the arrays. {@code addresses} and {@code realTiers} are by reading step. */
-  TakenRound(long firstStep, int[] blocks, int[] addresses, byte[] realTiers) {
+  public TakenRound(long firstStep, int[] blocks, int[] addresses, byte[] realTiers) {
     this.firstStep = firstStep;
     this.blocks = blocks;
     this.addresses = addresses;
@@ -43,5 +48,16 @@ public final class TakenRound {
   /** Returns a bit for each tier whose slot is a share of the step's block; 0 unless a miss. */
   public int getRealTiers(int stepIndex) {
     return stepIndex < realTiers.length ? realTiers[stepIndex] : 0;
+  }
+
+  void writeTo(DataOutputStream output) throws IOException {
+    Streams.writeInts(output, blocks);
+    Streams.writeInts(output, addresses);
+    Streams.writeBytes(output, realTiers);
+  }
+
+  static TakenRound readFrom(DataInputStream input, long firstStep) throws IOException {
+    return new TakenRound(
+        firstStep, Streams.readInts(input), Streams.readInts(input), Streams.readBytes(input));
   }
 }

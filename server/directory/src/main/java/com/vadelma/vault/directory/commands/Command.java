@@ -1,10 +1,12 @@
 package com.vadelma.vault.directory.commands;
 
+import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.records.SavedResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,12 @@ public sealed interface Command {
    * @param reservedBlockCount the least public block count
    */
   record Create(int closingProvider, int padBytes, double dummyRatio, int reservedBlockCount)
-      implements Command {}
+      implements Command {
+    public static final double MIN_DUMMY_RATIO = 0.25;
+
+    /** With a higher ratio, the pad arrays of the largest shard would exceed their ranks. */
+    public static final double MAX_DUMMY_RATIO = 4;
+  }
 
   /** Names a log extent before its first put. {@code layouts} is indexed by provider. */
   record OpenLog(int keyGeneration, int closingProvider, List<Layout> layouts) implements Command {}
@@ -54,7 +61,9 @@ public sealed interface Command {
    * @param blocks those to read, at most {@code readingStepCount}. One that is gone, dirty or in
    *     the window is ignored, and its step is taken as if it had not been named.
    */
-  record Round(byte[] seed, int readingStepCount, int stepCount, int[] blocks) implements Command {}
+  record Round(byte[] seed, int readingStepCount, int stepCount, int[] blocks) implements Command {
+    public static final int MAX_STEPS = 512;
+  }
 
   /**
    * Fixes the next job of {@code provider}, or of the refresh. It is rejected if none is due.
@@ -79,6 +88,30 @@ public sealed interface Command {
   record Finish(long jobId, List<ExtentName> names, List<Layout> layouts, long checksum)
       implements Command {}
 
-  /** Starts to replace every array and log extent. */
+  /**
+   * Closes all log extents, and starts to replace them and every array. A running refresh starts
+   * again, except that of the creation, during which the command is rejected.
+   */
   record StartRefresh() implements Command {}
+
+  /**
+   * Tells all replicas that the backup at the providers is complete up to {@code position}, and
+   * needs no key older than {@code keyGeneration}. It does not change the directory.
+   */
+  record ConfirmBackup(long position, int keyGeneration) implements Command {}
+
+  /** A command of a split. */
+  sealed interface SplitCommand extends Command {}
+
+  /** Moves a parent's handover to {@code state}, if that transition is legal. */
+  record AdvanceHandover(Handover handover, Handover.State state) implements SplitCommand {}
+
+  /** Makes a child serve its hash class. */
+  record ActivateShard() implements SplitCommand {}
+
+  /** Gives a child a result that its parent has saved. */
+  record ImportResult(SavedResult result) implements SplitCommand {}
+
+  /** Gives a child a record whose body its parent cannot read. */
+  record ImportPlaceholder(RecordTag tag, long version, int bodyBytes) implements SplitCommand {}
 }

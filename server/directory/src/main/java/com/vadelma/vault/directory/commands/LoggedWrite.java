@@ -13,6 +13,9 @@ public sealed interface LoggedWrite {
   /** Returns the length of this part in the batch. */
   int byteCount();
 
+  /** The bytes of a store that was refused while its batch was written. It changes nothing. */
+  record Gap(int byteCount) implements LoggedWrite {}
+
   /**
    * Adds whole blocks to an upload, which a later {@link Store} publishes. It is rejected unless
    * the upload has exactly {@code offset} bytes.

@@ -8,6 +8,11 @@ package com.vadelma.vault.directory.records;
  */
 public record RecordEntry(
     long version, int bodyBytes, int ciphertextBytes, long saltHigh, long saltLow, int[] blocks) {
+  /** Returns whether a split has handed the record over without its unreadable body. */
+  public boolean isPlaceholder() {
+    return blocks.length == 0;
+  }
+
   @Override
   public String toString() {
     return "RecordEntry[redacted]";

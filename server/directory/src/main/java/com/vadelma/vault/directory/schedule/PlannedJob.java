@@ -9,6 +9,7 @@ import java.util.List;
  * so any thread may read it.
  *
  * @param id increases by one with each plan, which is also the order in which jobs finish
+ * @param tier that of the outputs
  * @param planStep the step count at the plan; the job starts when all earlier rounds are complete
  * @param dueClock the value of the provider's clock at which the job was due
  * @param deadline the value of that clock that no round passes until the job has finished; {@link
@@ -19,6 +20,7 @@ import java.util.List;
 public record PlannedJob(
     long id,
     int provider,
+    int tier,
     boolean isRefresh,
     long planStep,
     long dueClock,

@@ -1,0 +1,314 @@
+package com.vadelma.vault.directory.schedule;
+
+import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.blocks.ArrayTable;
+import com.vadelma.vault.directory.blocks.BlockTable;
+import com.vadelma.vault.directory.blocks.SlotArray;
+import com.vadelma.vault.directory.blocks.Window;
+import com.vadelma.vault.directory.extents.ExtentName;
+import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.tables.Streams;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which jobs are due, and has the unfinished ones in the order of their plans. */
+public final class JobSchedule {
+  /** The unfinished jobs of the refresh that creates a shard. Any other refresh has one. */
+  private static final int MAX_CREATION_JOBS = 64;
+
+  private static final int MAX_OUTPUT_COUNT = 2;
+
+  private final ShardFormat format;
+  private final PublicSizes sizes;
+  private final BlockTable blocks;
+  private final ArrayTable arrays;
+  private final Window window;
+
+  /** By share index. */
+  private final List<ProviderSchedule> schedules = new ArrayList<>();
+
+  private final RefreshCursor refresh = new RefreshCursor(schedules);
+  private final List<Job> jobs = new ArrayList<>();
+  private long nextJobId;
+  private boolean isCreated;
+  private int refreshJobCount;
+  private long stepDeadline;
+  private long padDeadline;
+
+  public JobSchedule(
+      ShardFormat format, PublicSizes sizes, BlockTable blocks, ArrayTable arrays, Window window) {
+    this.format = format;
+    this.sizes = sizes;
+    this.blocks = blocks;
+    this.arrays = arrays;
+    this.window = window;
+    for (int shareIndex = 0; shareIndex < Addresses.PROVIDER_COUNT; shareIndex++) {
+      schedules.add(new ProviderSchedule(shareIndex == 0, sizes));
+    }
+  }
+
+  public boolean isCreated() {
+    return isCreated;
+  }
+
+  public boolean isRefreshing() {
+    return !refresh.isAtEnd() || refreshJobCount > 0;
+  }
+
+  public long getClock(int provider) {
+    return provider == format.closingProvider() ? window.getStepCount() : sizes.getPadClock();
+  }
+
+  /** Returns the steps for which every array is sized. A step adds up to two to the pad clock. */
+  public int getStepHeadroom() {
+    long headroom =
+        Math.min(stepDeadline - window.getStepCount(), (padDeadline - sizes.getPadClock()) / 2);
+    return Math.clamp(headroom, 0, Integer.MAX_VALUE);
+  }
+
+  public boolean isJobDue(int provider) {
+    ProviderSchedule schedule = schedules.get(format.getShareIndex(provider));
+    return isCreated
+        && getClock(provider) >= schedule.getNextDueClock()
+        && canPlanJob(schedule.getNextPartition());
+  }
+
+  /** The caller must also wait for the write-backs that precede the refresh. */
+  public boolean isRefreshJobDue() {
+    return !refresh.isAtEnd()
+        && refreshJobCount < (isCreated ? 1 : MAX_CREATION_JOBS)
+        && canPlanJob(refresh.getPartition());
+  }
+
+  private boolean canPlanJob(Partition partition) {
+    return !partition.hasJob
+        && arrays.getFreeHandleCount() >= MAX_OUTPUT_COUNT
+        && canBindPads(partition.stashBlocks.size());
+  }
+
+  /** Is false only if all arrays of a pad provider overflow together. Its jobs then end that. */
+  private boolean canBindPads(int blockCount) {
+    for (ProviderSchedule schedule : schedules.subList(1, schedules.size())) {
+      for (int bucket = 0, dummyCount = 0; dummyCount < blockCount; ) {
+        if (bucket == Addresses.BUCKET_COUNT) {
+          return false;
+        }
+        Partition partition = schedule.getPartition(bucket);
+        dummyCount += arrays.getArray(partition.newestHandle).getDummyCount();
+        bucket = partition.getEndBucket();
+      }
+    }
+    return true;
+  }
+
+  public List<PlannedJob> listJobs() {
+    return jobs.stream().map(Job::plan).toList();
+  }
+
+  public @Nullable PlannedJob findOldestJob() {
+    return jobs.isEmpty() ? null : jobs.getFirst().plan();
+  }
+
+  public void addToStash(int bucket, long step, int block) {
+    Partition partition = schedules.getFirst().getPartition(bucket);
+    partition.stashSteps.add(step);
+    partition.stashBlocks.add(block);
+  }
+
+  public void startRefresh() {
+    refresh.restart();
+  }
+
+  /**
+   * What a leader contributes to a plan.
+   *
+   * @param random the stream of the command's seed
+   * @param padSeeds one seed for each possible output
+   * @param names creates the name of an output
+   */
+  public record PlanParameters(
+      SeedStream random, byte[] padSeeds, double cacheFraction, Supplier<ExtentName> names) {}
+
+  /** The partition that a job consumes, those that it writes, and its position in the schedule. */
+  private record JobScope(
+      int shareIndex,
+      int level,
+      Partition source,
+      List<Partition> targets,
+      long dueClock,
+      long deadline) {}
+
+  /** Plans the next job of {@code provider}, which must be due. */
+  public PlannedJob planScheduledJob(int provider, PlanParameters parameters) {
+    int shareIndex = format.getShareIndex(provider);
+    ProviderSchedule schedule = schedules.get(shareIndex);
+    Partition source = schedule.getNextPartition();
+    var scope =
+        new JobScope(
+            shareIndex,
+            schedule.getNextLevel(),
+            source,
+            schedule.isSplitDue() ? source.createHalves() : List.of(source),
+            schedule.getNextDueClock(),
+            schedule.getNextDeadline());
+    schedule.advanceCursor();
+    return planJob(scope, false, parameters);
+  }
+
+  /** Plans the next job of the refresh, which must be due. It changes no due time. */
+  public PlannedJob planRefreshJob(PlanParameters parameters) {
+    Partition source = refresh.getPartition();
+    var scope =
+        new JobScope(
+            refresh.getShareIndex(),
+            refresh.getLevel(),
+            source,
+            List.of(source),
+            getClock(format.getProvider(refresh.getShareIndex())),
+            Long.MAX_VALUE);
+    refresh.advanceCursor();
+    return planJob(scope, true, parameters);
+  }
+
+  private PlannedJob planJob(JobScope scope, boolean isRefresh, PlanParameters parameters) {
+    sizes.setCacheFraction(parameters.cacheFraction());
+    int outputCount = scope.targets().size();
+    var planner =
+        new JobPlanner(schedules, sizes, blocks, arrays, parameters.random(), outputCount);
+    int outputTier = scope.level() + scope.shareIndex();
+    for (int tier = scope.shareIndex() == 0 ? 0 : outputTier; tier <= outputTier; tier++) {
+      SlotArray input = arrays.findCurrentArray(tier, scope.source().firstBucket);
+      if (input != null) {
+        planner.carryInput(input);
+      }
+    }
+    planner.evictStash(scope.source());
+    var outputs = new ArrayList<PlannedJob.Output>();
+    int[] outputHandles = new int[outputCount];
+    int seedBytes = parameters.padSeeds().length / MAX_OUTPUT_COUNT;
+    for (int index = 0; index < outputCount; index++) {
+      Partition target = scope.targets().get(index);
+      schedules.get(scope.shareIndex()).putPartition(target);
+      outputs.add(
+          planner.planOutput(
+              index,
+              target,
+              outputTier,
+              computeUseCount(scope, target),
+              parameters.names().get(),
+              format.getValueBytes(scope.shareIndex()),
+              Arrays.copyOfRange(
+                  parameters.padSeeds(), index * seedBytes, (index + 1) * seedBytes)));
+      outputHandles[index] = target.newestHandle;
+      target.hasJob = true;
+      Arrays.fill(target.emptiedSteps, 0, scope.level(), window.getStepCount());
+    }
+    var plan =
+        new PlannedJob(
+            nextJobId++,
+            format.getProvider(scope.shareIndex()),
+            outputTier,
+            isRefresh,
+            window.getStepCount(),
+            scope.dueClock(),
+            scope.deadline(),
+            planner.getChecksum(),
+            planner.getInputs(),
+            outputs);
+    jobs.add(new Job(plan, outputHandles));
+    summarizeJobs();
+    return plan;
+  }
+
+  /** Returns a bound on an output's blocks and reads that depends only on public counts. */
+  private long computeUseCount(JobScope scope, Partition target) {
+    long blockCount =
+        scope.level() == Addresses.TOP_LEVEL
+            ? sizes.getBlockCount()
+            : window.getStepCount() - target.emptiedSteps[scope.level()];
+    long deadline = schedules.get(scope.shareIndex()).fixConsumerDeadline(target, scope.level());
+    return blockCount + Math.max(0, deadline - getClock(format.getProvider(scope.shareIndex())));
+  }
+
+  /** Replaces the names of an unfinished job. Returns null if there is no such job. */
+  public @Nullable PlannedJob renameJob(long jobId, UnaryOperator<ExtentName> rename) {
+    long oldestJobId = nextJobId - jobs.size();
+    if (jobId < oldestJobId || jobId >= nextJobId) {
+      return null;
+    }
+    int index = (int) (jobId - oldestJobId);
+    jobs.set(index, jobs.get(index).replaceNames(rename));
+    return jobs.get(index).plan();
+  }
+
+  /** Installs the outputs of the oldest job, and returns the window's new start. */
+  public long finishOldestJob(List<Layout> layouts) {
+    Job job = jobs.removeFirst();
+    job.installOutputs(layouts, blocks, arrays, window.getStepCount());
+    ProviderSchedule schedule = schedules.get(format.getShareIndex(job.plan().provider()));
+    for (int handle : job.outputHandles()) {
+      Partition partition = schedule.getPartition(arrays.getArray(handle).getFirstBucket());
+      partition.hasJob = false;
+      partition.evictedStep = job.plan().planStep();
+    }
+    isCreated |= refresh.isAtEnd() && jobs.isEmpty();
+    summarizeJobs();
+    long windowStart = window.getStepCount();
+    for (Partition partition : schedules.getFirst().listPartitions()) {
+      windowStart = Math.min(windowStart, partition.evictedStep);
+    }
+    return windowStart;
+  }
+
+  /** Derives what the leader polls after every event. */
+  private void summarizeJobs() {
+    refreshJobCount = (int) jobs.stream().filter(job -> job.plan().isRefresh()).count();
+    if (!isCreated) {
+      return;
+    }
+    stepDeadline = schedules.getFirst().getNextDeadline();
+    padDeadline = Long.MAX_VALUE;
+    for (ProviderSchedule schedule : schedules.subList(1, schedules.size())) {
+      padDeadline = Math.min(padDeadline, schedule.getNextDeadline());
+    }
+    for (Job job : jobs) {
+      if (job.plan().provider() == format.closingProvider()) {
+        stepDeadline = Math.min(stepDeadline, job.plan().deadline());
+      } else {
+        padDeadline = Math.min(padDeadline, job.plan().deadline());
+      }
+    }
+  }
+
+  public Snapshot createSnapshot() {
+    long[] header = {nextJobId, isCreated ? 1 : 0};
+    return Streams.concatenate(
+        List.of(
+            output -> Streams.writeLongs(output, header),
+            Streams.concatenate(schedules.stream().map(ProviderSchedule::createSnapshot).toList()),
+            refresh.createSnapshot(),
+            Streams.createListSnapshot(jobs.stream().<Snapshot>map(job -> job::writeTo).toList())));
+  }
+
+  /** Reads a snapshot. The arrays must have been read. */
+  public void readSnapshot(DataInputStream input) throws IOException {
+    long[] header = Streams.readLongs(input);
+    nextJobId = header[0];
+    isCreated = header[1] != 0;
+    for (ProviderSchedule schedule : schedules) {
+      schedule.readSnapshot(input);
+    }
+    refresh.readSnapshot(input);
+    for (int count = input.readInt(); count > 0; count--) {
+      jobs.add(Job.readFrom(input, arrays));
+    }
+    summarizeJobs();
+  }
+}

@@ -1,0 +1,146 @@
+package com.vadelma.vault.directory.schedule;
+
+import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.tables.Streams;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** One provider's partitions, which are due in bucket order, evenly over each cycle. */
+final class ProviderSchedule {
+  private static final int LEVEL_1_INTERVAL = 3;
+  private static final int LEVEL_2_INTERVAL = 12;
+
+  private final boolean isClosing;
+  private final PublicSizes sizes;
+  private final Partition[] partitionByBucket = new Partition[Addresses.BUCKET_COUNT];
+
+  /** The cycles from {@link #cycleNumber} on for which an array has been sized. */
+  private final List<Cycle> cycles = new ArrayList<>();
+
+  private long cycleNumber;
+  private int nextBucket;
+
+  private record Cycle(long start, long period, long lag) {
+    long getDueClock(Partition partition) {
+      return start + period * partition.getEndBucket() / Addresses.BUCKET_COUNT;
+    }
+  }
+
+  ProviderSchedule(boolean isClosing, PublicSizes sizes) {
+    this.isClosing = isClosing;
+    this.sizes = sizes;
+    int bucketCount = sizes.getTargetBucketCount(isClosing);
+    for (int bucket = 0; bucket < Addresses.BUCKET_COUNT; bucket += bucketCount) {
+      putPartition(new Partition(bucket, bucketCount));
+    }
+  }
+
+  Partition getPartition(int bucket) {
+    return partitionByBucket[bucket];
+  }
+
+  void putPartition(Partition partition) {
+    Arrays.fill(partitionByBucket, partition.firstBucket, partition.getEndBucket(), partition);
+  }
+
+  List<Partition> listPartitions() {
+    var partitions = new ArrayList<Partition>();
+    for (int bucket = 0; bucket < Addresses.BUCKET_COUNT; ) {
+      partitions.add(partitionByBucket[bucket]);
+      bucket = partitionByBucket[bucket].getEndBucket();
+    }
+    return partitions;
+  }
+
+  Partition getNextPartition() {
+    return partitionByBucket[nextBucket];
+  }
+
+  /** The shard must be created, as for {@link #getNextDeadline}. */
+  long getNextDueClock() {
+    return cycles.getFirst().getDueClock(getNextPartition());
+  }
+
+  long getNextDeadline() {
+    return getNextDueClock() + cycles.getFirst().lag();
+  }
+
+  int getNextLevel() {
+    return getLevel(getNextPartition(), 0);
+  }
+
+  boolean isSplitDue() {
+    return getNextLevel() == Addresses.TOP_LEVEL
+        && getNextPartition().bucketCount > sizes.getTargetBucketCount(isClosing);
+  }
+
+  void advanceCursor() {
+    nextBucket = getNextPartition().getEndBucket() % Addresses.BUCKET_COUNT;
+    if (nextBucket == 0) {
+      // The first partition's array was sized for a later cycle, so the list stays non-empty.
+      cycles.removeFirst();
+      cycleNumber++;
+    }
+  }
+
+  private int getLevel(Partition partition, int cycleOffset) {
+    long phase = cycleNumber + cycleOffset + partition.firstBucket / partition.bucketCount;
+    if (!isClosing || phase % LEVEL_2_INTERVAL == 0) {
+      return Addresses.TOP_LEVEL;
+    }
+    return phase % LEVEL_1_INTERVAL == 0 ? 1 : 0;
+  }
+
+  /**
+   * Returns the deadline of the scheduled job that will consume an array of {@code level} that is
+   * planned now, and fixes the length and lag of all cycles until then.
+   */
+  long fixConsumerDeadline(Partition partition, int level) {
+    int cycleOffset = partition.firstBucket >= nextBucket ? 0 : 1;
+    while (getLevel(partition, cycleOffset) < level) {
+      cycleOffset++;
+    }
+    while (cycles.size() <= cycleOffset) {
+      Cycle last = cycles.isEmpty() ? new Cycle(0, 0, 0) : cycles.getLast();
+      // A lower lag could put a later job's deadline before the present clock.
+      long lag = Math.max(sizes.getLag(isClosing), last.lag());
+      cycles.add(new Cycle(last.start() + last.period(), sizes.getPeriod(isClosing), lag));
+    }
+    return cycles.get(cycleOffset).getDueClock(partition) + cycles.get(cycleOffset).lag();
+  }
+
+  Snapshot createSnapshot() {
+    long frozenCycleNumber = cycleNumber;
+    int frozenNextBucket = nextBucket;
+    List<Cycle> frozenCycles = List.copyOf(cycles);
+    Snapshot partitions =
+        Streams.createListSnapshot(
+            listPartitions().stream().map(Partition::createSnapshot).toList());
+    return output -> {
+      output.writeLong(frozenCycleNumber);
+      output.writeInt(frozenNextBucket);
+      output.writeInt(frozenCycles.size());
+      for (Cycle cycle : frozenCycles) {
+        output.writeLong(cycle.start());
+        output.writeLong(cycle.period());
+        output.writeLong(cycle.lag());
+      }
+      partitions.writeTo(output);
+    };
+  }
+
+  void readSnapshot(DataInputStream input) throws IOException {
+    cycleNumber = input.readLong();
+    nextBucket = input.readInt();
+    for (int count = input.readInt(); count > 0; count--) {
+      cycles.add(new Cycle(input.readLong(), input.readLong(), input.readLong()));
+    }
+    for (int count = input.readInt(); count > 0; count--) {
+      putPartition(Partition.readFrom(input));
+    }
+  }
+}

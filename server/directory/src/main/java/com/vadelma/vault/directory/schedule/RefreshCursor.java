@@ -1,0 +1,98 @@
+package com.vadelma.vault.directory.schedule;
+
+import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.tables.Streams;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The next job of a refresh.
+ *
+ * <p>Phase 0 is a level 0 pass over all partitions. Each eighth of the buckets then has five
+ * phases: level 2, the three pad providers, and another such pass. A pass moves the window past the
+ * retired inputs, which bounds the extra space. The refresh that creates a shard has nothing to
+ * release, so it has one phase per provider.
+ */
+final class RefreshCursor {
+  private static final int SECTION_COUNT = 8;
+  private static final int SECTION_BUCKETS = Addresses.BUCKET_COUNT / SECTION_COUNT;
+  private static final int SECTION_PHASES = Addresses.PROVIDER_COUNT + 1;
+
+  private final List<ProviderSchedule> schedules;
+  private boolean isCreation = true;
+  private int phase;
+
+  /** The buckets of this phase that have been planned. */
+  private int plannedBucketCount;
+
+  private int nextBucket;
+
+  RefreshCursor(List<ProviderSchedule> schedules) {
+    this.schedules = schedules;
+  }
+
+  void restart() {
+    isCreation = false;
+    phase = 0;
+    plannedBucketCount = 0;
+  }
+
+  boolean isAtEnd() {
+    return phase == (isCreation ? Addresses.PROVIDER_COUNT : 1 + SECTION_COUNT * SECTION_PHASES);
+  }
+
+  private boolean isInPass() {
+    return !isCreation && phase % SECTION_PHASES == 0;
+  }
+
+  int getShareIndex() {
+    return isCreation ? phase : Math.max(0, phase % SECTION_PHASES - 1);
+  }
+
+  int getLevel() {
+    return isInPass() ? 0 : Addresses.TOP_LEVEL;
+  }
+
+  Partition getPartition() {
+    ProviderSchedule schedule = schedules.get(getShareIndex());
+    if (plannedBucketCount > 0) {
+      return schedule.getPartition(nextBucket);
+    }
+    // A pass starts with the oldest stash, so that each job unpins only a part of the window.
+    return isInPass() ? schedule.getNextPartition() : schedule.getPartition(getSectionStart());
+  }
+
+  private int getSectionStart() {
+    return isCreation ? 0 : phase / SECTION_PHASES * SECTION_BUCKETS;
+  }
+
+  void advanceCursor() {
+    Partition partition = getPartition();
+    nextBucket = partition.getEndBucket() % Addresses.BUCKET_COUNT;
+    plannedBucketCount += partition.bucketCount;
+    if (plannedBucketCount
+        < (isCreation || isInPass() ? Addresses.BUCKET_COUNT : SECTION_BUCKETS)) {
+      return;
+    }
+    plannedBucketCount = 0;
+    // A partition that spans two sections was replaced in the first.
+    do {
+      phase++;
+    } while (!isAtEnd() && !isInPass() && getPartition().firstBucket < getSectionStart());
+  }
+
+  Snapshot createSnapshot() {
+    int[] values = {isCreation ? 1 : 0, phase, plannedBucketCount, nextBucket};
+    return output -> Streams.writeInts(output, values);
+  }
+
+  void readSnapshot(DataInputStream input) throws IOException {
+    int[] values = Streams.readInts(input);
+    isCreation = values[0] != 0;
+    phase = values[1];
+    plannedBucketCount = values[2];
+    nextBucket = values[3];
+  }
+}

@@ -1,0 +1,494 @@
+package com.vadelma.vault.directory.state;
+
+import com.vadelma.vault.directory.Handover;
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Ownership;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.directory.TableSlice;
+import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.blocks.BlockTable;
+import com.vadelma.vault.directory.blocks.LoggedBlockVisitor;
+import com.vadelma.vault.directory.blocks.TakenRound;
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.commands.LogEntry;
+import com.vadelma.vault.directory.extents.ExtentName;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.RetainedLog;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.records.RecordEntry;
+import com.vadelma.vault.directory.records.RecordTable;
+import com.vadelma.vault.directory.records.SavedResult;
+import com.vadelma.vault.directory.schedule.PlannedJob;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one shard. Deterministic, and confined to one thread. Until {@link
+ * Command.Create} it is empty, and rejects every other command.
+ *
+ * <p>Its clock sums the leaders' monotonic time. It ignores wall clocks and stands still without a
+ * leader, so a clock jump cannot expire an idempotency key early.
+ *
+ * <pre>
+ * snapshot: format version (1) | epoch (8) | next sequence (8) | clock (8) | ownership
+ *           | has tables (1) | tables | count of further sections (4), which is zero
+ * </pre>
+ */
+public final class ShardDirectory {
+  /** Differs from the versions of the page engine's directory, which are below 16. */
+  private static final byte FORMAT_VERSION = 16;
+
+  private static final Command.Create NO_FORMAT =
+      new Command.Create(0, StoredArray.SHARE_BYTES, 1, 0);
+
+  /** The approximate sizes in a snapshot. */
+  private static final int SNAPSHOT_BYTES_PER_ROW = 48;
+
+  private static final int SNAPSHOT_BYTES_PER_BLOCK = 24;
+
+  private final Ownership ownership = new Ownership();
+  private Tables tables = new Tables(NO_FORMAT);
+  private boolean hasFormat;
+  private long epoch;
+  private long nextSequence;
+  private long clockMillis;
+
+  /** Reads what {@link #createSnapshot} wrote, and nothing after it. */
+  public static ShardDirectory readFrom(DataInputStream input) throws IOException {
+    byte formatVersion = input.readByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "checkpoint format version "
+              + formatVersion
+              + " is not the oblivious engine's version "
+              + FORMAT_VERSION
+              + "; run the release and engine that wrote it");
+    }
+    var directory = new ShardDirectory();
+    directory.epoch = input.readLong();
+    directory.nextSequence = input.readLong();
+    directory.clockMillis = input.readLong();
+    directory.ownership.readSnapshot(input);
+    directory.hasFormat = input.readBoolean();
+    if (directory.hasFormat) {
+      directory.tables = Tables.readFrom(input);
+    }
+    if (input.readInt() != 0) {
+      throw new IOException("the checkpoint has unknown sections; upgrade this gateway");
+    }
+    return directory;
+  }
+
+  /** Returns a snapshot of the present state. Taking it copies nothing per record or slot. */
+  public Snapshot createSnapshot() {
+    long[] header = {epoch, nextSequence, clockMillis};
+    Snapshot frozenOwnership = ownership.createSnapshot();
+    Snapshot frozenTables = hasFormat ? tables.createSnapshot() : null;
+    return output -> {
+      output.writeByte(FORMAT_VERSION);
+      for (long value : header) {
+        output.writeLong(value);
+      }
+      frozenOwnership.writeTo(output);
+      output.writeBoolean(frozenTables != null);
+      if (frozenTables != null) {
+        frozenTables.writeTo(output);
+      }
+      output.writeInt(0);
+    };
+  }
+
+  /** Returns the approximate length of a snapshot. */
+  public long estimateSnapshotBytes() {
+    return SNAPSHOT_BYTES_PER_ROW * (getRecordCount() + getSavedResultCount())
+        + (long) SNAPSHOT_BYTES_PER_BLOCK * getPublicBlockCount();
+  }
+
+  public void setListener(DirectoryListener listener) {
+    tables.listener = listener;
+  }
+
+  /**
+   * Applies {@code entry}, which the log appended in {@code term}. A new epoch closes all log
+   * extents and aborts all uploads.
+   *
+   * @param onResult runs after each command, before the next; it may read the directory
+   * @return false if the entry is ignored because it was built in another term, belongs to an
+   *     earlier epoch or follows a lost entry
+   * @throws IllegalStateException if this replica has diverged from the leader, and must halt
+   */
+  public boolean applyLogEntry(long term, LogEntry entry, Consumer<CommandResult> onResult) {
+    boolean beginsEpoch = entry.sequence() == 0 && entry.epoch() != epoch;
+    boolean continuesEpoch = entry.sequence() == nextSequence && entry.epoch() == epoch;
+    if (entry.term() != term || !(beginsEpoch || continuesEpoch)) {
+      return false;
+    }
+    nextSequence = entry.sequence() + 1;
+    clockMillis += entry.elapsedMillis();
+    tables.savedResults.expireResults(clockMillis);
+    if (beginsEpoch) {
+      epoch = entry.epoch();
+      tables.records.listUploadVersions().forEach(createWriteApplier()::abortUpload);
+      tables.log.closeAllExtents();
+      updateLogOffsets();
+      tables.releaseExtents();
+    }
+    for (Command command : entry.commands()) {
+      CommandResult result =
+          hasFormat || command instanceof Command.Create
+              ? applyCommand(command)
+              : CommandResult.REJECTED;
+      updateLogOffsets();
+      onResult.accept(result);
+    }
+    return true;
+  }
+
+  private void updateLogOffsets() {
+    tables.log.updateOffsets(getMaxLogAgeCells());
+  }
+
+  private WriteApplier createWriteApplier() {
+    return new WriteApplier(tables, clockMillis);
+  }
+
+  private CommandResult applyCommand(Command command) {
+    return switch (command) {
+      case Command.Round round -> RoundApplier.applyRound(tables, round);
+      case Command.AppendLog append -> createWriteApplier().applyAppendLog(append);
+      case Command.Delete delete ->
+          new CommandResult.Deleted(createWriteApplier().applyDelete(delete));
+      case Command.Plan plan -> JobApplier.applyPlan(tables, plan, epoch, clockMillis);
+      case Command.RetryJob retry -> JobApplier.applyRetry(tables, retry, epoch);
+      case Command.Finish finish -> JobApplier.applyFinish(tables, finish);
+      case Command.Create create -> toResult(applyCreate(create));
+      case Command.OpenLog open -> applyOpenLog(open);
+      case Command.CloseLog(ExtentName extent) -> toResult(applyCloseLog(extent));
+      case Command.AbortUpload(long version) -> toResult(createWriteApplier().abortUpload(version));
+      case Command.StartRefresh _ -> toResult(applyStartRefresh());
+      case Command.ConfirmBackup _ -> CommandResult.APPLIED;
+      case Command.AdvanceHandover(Handover handover, Handover.State state) ->
+          toResult(ownership.advanceHandover(handover, state));
+      case Command.ImportPlaceholder placeholder ->
+          toResult(createWriteApplier().applyPlaceholder(placeholder));
+      case Command.ActivateShard _ -> {
+        ownership.activateShard();
+        yield CommandResult.APPLIED;
+      }
+      case Command.ImportResult(SavedResult result) -> {
+        tables.savedResults.importResult(result, clockMillis);
+        yield CommandResult.APPLIED;
+      }
+    };
+  }
+
+  private static CommandResult toResult(boolean isApplied) {
+    return isApplied ? CommandResult.APPLIED : CommandResult.REJECTED;
+  }
+
+  private boolean applyCreate(Command.Create create) {
+    boolean isValid =
+        Addresses.isProvider(create.closingProvider())
+            && (create.padBytes() == StoredArray.SHARE_BYTES
+                || create.padBytes() == StoredArray.SEED_BYTES)
+            && create.dummyRatio() >= Command.Create.MIN_DUMMY_RATIO
+            && create.dummyRatio() <= Command.Create.MAX_DUMMY_RATIO
+            && create.reservedBlockCount() >= 0
+            && create.reservedBlockCount() <= BlockTable.MAX_BLOCK_COUNT;
+    if (hasFormat || !isValid) {
+      return false;
+    }
+    DirectoryListener listener = tables.listener;
+    tables = new Tables(create);
+    tables.listener = listener;
+    hasFormat = true;
+    return true;
+  }
+
+  private CommandResult applyOpenLog(Command.OpenLog open) {
+    if (!Addresses.isProvider(open.closingProvider())
+        || open.layouts().size() != Addresses.PROVIDER_COUNT) {
+      return CommandResult.REJECTED;
+    }
+    ExtentName name = tables.names.createName(epoch, open.keyGeneration(), clockMillis);
+    var extent =
+        new LogExtent(name, open.closingProvider(), open.layouts(), tables.format.padBytes());
+    tables.log.openExtent(extent);
+    return new CommandResult.LogOpened(extent);
+  }
+
+  private boolean applyCloseLog(ExtentName extent) {
+    if (!tables.log.closeExtent(extent)) {
+      return false;
+    }
+    tables.releaseExtents();
+    return true;
+  }
+
+  private boolean applyStartRefresh() {
+    if (!isCreated()) {
+      return false;
+    }
+    tables.jobs.startRefresh();
+    tables.log.startRefresh();
+    tables.releaseExtents();
+    return true;
+  }
+
+  public long getClockMillis() {
+    return clockMillis;
+  }
+
+  public Command.@Nullable Create getFormat() {
+    return hasFormat ? tables.creation : null;
+  }
+
+  /** Returns whether the first refresh has ended. */
+  public boolean isCreated() {
+    return tables.jobs.isCreated();
+  }
+
+  public Ownership getOwnership() {
+    return ownership;
+  }
+
+  public @Nullable RecordEntry findRecord(RecordTag tag) {
+    return tables.records.findRecord(tag);
+  }
+
+  /** Returns the current version, or {@link Precondition#ABSENT}, without listing the blocks. */
+  public long findVersion(RecordTag tag) {
+    return tables.records.findVersion(tag);
+  }
+
+  /** Starts to load the record's row into the processor's cache. */
+  public void prefetchRecord(RecordTag tag) {
+    tables.records.prefetchRecord(tag);
+  }
+
+  /** Returns the tags of one of {@link RecordTable#PARTITION_COUNT} parts, in no fixed order. */
+  public List<RecordTag> listTags(int partition) {
+    return tables.records.listTags(partition);
+  }
+
+  /** Returns the version of each record of {@code slice}. */
+  public Map<RecordTag, Long> listVersions(TableSlice slice) {
+    return tables.records.listVersions(slice);
+  }
+
+  /** Returns whether some record has the same version in {@code other}. It reads all records. */
+  public boolean sharesRecordVersion(ShardDirectory other) {
+    return IntStream.range(0, RecordTable.PARTITION_COUNT)
+        .mapToObj(this::listTags)
+        .flatMap(List::stream)
+        .anyMatch(tag -> findVersion(tag) == other.findVersion(tag));
+  }
+
+  public long getRecordCount() {
+    return tables.records.getRecordCount();
+  }
+
+  public long getPlaceholderCount() {
+    return tables.records.getPlaceholderCount();
+  }
+
+  /** Returns the total length of the records' ciphertexts. */
+  public long getLiveBytes() {
+    return tables.records.getLiveBytes();
+  }
+
+  /** Returns the total length of the records' bodies. */
+  public long getBodyBytes() {
+    return tables.records.getBodyBytes();
+  }
+
+  /** Returns the blocks of records and uploads. A write that exceeds the limit is rejected. */
+  public int getBlockCount() {
+    return tables.blocks.getBlockCount();
+  }
+
+  /** Returns whether a write with {@code key} would only repeat an earlier result. */
+  public boolean hasResultFor(IdempotencyKey key) {
+    return tables.savedResults.findResult(key, clockMillis) != null;
+  }
+
+  /**
+   * Returns the first result of {@code key} if the key has expired lately or is about to, so that a
+   * command with it could take effect again. Otherwise returns null.
+   */
+  public @Nullable Result findExpiringResult(IdempotencyKey key) {
+    return tables.savedResults.findExpiringResult(key, clockMillis);
+  }
+
+  public long getSavedResultCount() {
+    return tables.savedResults.getResultCount();
+  }
+
+  /** Returns the commands that copy the results of the idempotency keys in {@code slice}. */
+  public List<Command.ImportResult> listSavedResults(TableSlice slice) {
+    return tables.savedResults.listResults(slice).stream().map(Command.ImportResult::new).toList();
+  }
+
+  /** Returns the length of {@code block}, which must not have been removed. */
+  public int getBlockBytes(int block) {
+    return tables.blocks.getBlockBytes(block);
+  }
+
+  /** Returns whether {@code block} is dirty or in the window. */
+  public boolean isPinned(int block) {
+    return tables.blocks.isPinned(block);
+  }
+
+  /** Returns the step of the window that holds {@code block}, or -1. */
+  public long getStepOfBlock(int block) {
+    return tables.blocks.getStep(block, getStepCount());
+  }
+
+  public int getProviderOfTier(int tier) {
+    return tables.format.getProvider(Addresses.getShareIndex(tier));
+  }
+
+  /** Returns a current or retired array; the same instance every time. */
+  public StoredArray getArray(int handle) {
+    return tables.arrays.getArray(handle).getStoredArray();
+  }
+
+  public long getStepCount() {
+    return tables.window.getStepCount();
+  }
+
+  public long getWindowStart() {
+    return tables.window.getStart();
+  }
+
+  /** Returns T, the steps of a new cycle of closing jobs. */
+  public int getEvictionPeriod() {
+    return tables.sizes.getEvictionPeriod();
+  }
+
+  /** Returns N, the block count from which all sizes follow. */
+  public int getPublicBlockCount() {
+    return tables.sizes.getBlockCount();
+  }
+
+  public int getDirtyBlockCount() {
+    return tables.blocks.getDirtyCount();
+  }
+
+  /** Returns the steps that rounds may take in total until a job finishes; 0 until created. */
+  public int getStepHeadroom() {
+    return tables.jobs.getStepHeadroom();
+  }
+
+  /** Returns the cells from the oldest dirty block to the log's end, or 0 without one. */
+  public long getOldestDirtyAgeCells() {
+    return tables.log.getOldestDirtyAgeCells();
+  }
+
+  /** Returns the age above which a dirty block delays the log's release, which would show. */
+  public long getMaxLogAgeCells() {
+    return tables.sizes.getMaxLogAgeCells();
+  }
+
+  /** Returns whether the refresh waits for write-backs. */
+  public boolean hasDirtyBlockBeforeRefresh() {
+    return tables.log.hasDirtyBlockBeforeRefresh();
+  }
+
+  /** Returns whether a refresh, which may be the first, has unplanned or unfinished jobs. */
+  public boolean isRefreshing() {
+    return hasFormat && tables.jobs.isRefreshing();
+  }
+
+  public boolean isJobDue(int provider) {
+    return tables.jobs.isJobDue(provider);
+  }
+
+  /** Several jobs of the first refresh are due together. Those of a later one are due singly. */
+  public boolean isRefreshJobDue() {
+    return hasFormat && JobApplier.isRefreshJobDue(tables);
+  }
+
+  /** Returns a copy of the unfinished jobs, oldest first. */
+  public List<PlannedJob> getJobs() {
+    return tables.jobs.listJobs();
+  }
+
+  /** Returns the step count for the closing provider, and the pad clock for the others. */
+  public long getClock(int provider) {
+    return tables.jobs.getClock(provider);
+  }
+
+  /** Returns the rounds of the window, oldest first. */
+  public List<TakenRound> listWindowRounds() {
+    return tables.window.listRounds();
+  }
+
+  /** Returns the closed log extents that have batches, oldest first. */
+  public List<RetainedLog> listRetainedLogs() {
+    return tables.log.listRetainedLogs();
+  }
+
+  /**
+   * Visits the blocks of {@code log} that are dirty, or were written back within the window. It
+   * visits none if the extent has been released.
+   */
+  public void forEachLoggedBlock(RetainedLog log, LoggedBlockVisitor visitor) {
+    tables.log.forEachPinnedBlock(log.extent().name(), getWindowStart(), visitor);
+  }
+
+  public long getNextExtentCounter() {
+    return tables.names.getNextCounter();
+  }
+
+  /** Returns whether a planned, current or retired array, or a log extent, has this name. */
+  public boolean isReferenced(long nameEpoch, long counter) {
+    return tables.names.isReferenced(nameEpoch, counter);
+  }
+
+  /** Visits the current and retired arrays. */
+  public void forEachArray(Consumer<StoredArray> action) {
+    tables.arrays.forEachStoredArray(action);
+  }
+
+  /** Returns the log extents that are not released. */
+  public List<LogExtent> listLogExtents() {
+    return tables.log.listExtents();
+  }
+
+  /** Returns the slots of the current and retired arrays and of the log, at all providers. */
+  public long getStoredSlotCount() {
+    return tables.arrays.getStoredSlotCount() + tables.log.getStoredSlotCount();
+  }
+
+  /** Returns the oldest generation that a referenced name has, or {@link Integer#MAX_VALUE}. */
+  public int getOldestKeyGeneration() {
+    return tables.names.getOldestKeyGeneration();
+  }
+
+  /** Returns the lowest counter of a referenced name, or else the next counter. */
+  public long getOldestExtentCounter() {
+    return tables.names.getOldestCounter();
+  }
+
+  /** Returns the directory's time since the oldest referenced extent was planned, or 0. */
+  public long getOldestExtentAgeMillis() {
+    return tables.names.getOldestAgeMillis(clockMillis);
+  }
+
+  public long getOverflowCount() {
+    return tables.sizes.getOverflowCount();
+  }
+
+  Tables getTables() {
+    return tables;
+  }
+}
