@@ -208,7 +208,7 @@ final class StorageFixture implements ShardStorage.Host, StorageMetrics {
           byte[] value = computeValue(array.name(), position, array.valueBytes());
           System.arraycopy(value, 0, buffer, offset, value.length);
         };
-    write.transfer = store.writeArray(array, false, source, write);
+    write.transfer = store.writeArray(array, ArrayStore.Lifetime.MEDIUM, source, write);
     return write;
   }
 

@@ -38,6 +38,16 @@ public interface ArrayStore {
     BULK
   }
 
+  /** When an array is deleted under load. Nodes keep each lifetime in files of its own. */
+  enum Lifetime {
+    /** Within seconds. */
+    SHORT,
+    /** Within minutes. */
+    MEDIUM,
+    /** Several times later than {@link #MEDIUM}. */
+    LONG
+  }
+
   /**
    * The nodes that acknowledged a write.
    *
@@ -59,14 +69,22 @@ public interface ArrayStore {
   /**
    * Writes all slots of {@code array}.
    *
-   * @param isShortLived whether it is deleted within seconds under load
    * @param onComplete receives null if the write missed its quorum or its deadline
    */
   Transfer writeArray(
       StoredArray array,
-      boolean isShortLived,
+      Lifetime lifetime,
       ValueSource source,
       Consumer<@Nullable WriteReceipt> onComplete);
+
+  /** Writes an array of {@link Lifetime#SHORT} or {@link Lifetime#MEDIUM}. */
+  default Transfer writeArray(
+      StoredArray array,
+      boolean isShortLived,
+      ValueSource source,
+      Consumer<@Nullable WriteReceipt> onComplete) {
+    return writeArray(array, isShortLived ? Lifetime.SHORT : Lifetime.MEDIUM, source, onComplete);
+  }
 
   /**
    * Writes the closing shares of one batch as one item. It reads {@code shares} before it returns.

@@ -52,11 +52,16 @@ public final class StripedArrayStore implements ArrayStore {
   @Override
   public Transfer writeArray(
       StoredArray array,
-      boolean isShortLived,
+      Lifetime lifetime,
       ValueSource source,
       Consumer<@Nullable WriteReceipt> onComplete) {
     refreshConfiguration();
-    Stream stream = isShortLived ? Stream.LOG_PADS : Stream.DATA;
+    Stream stream =
+        switch (lifetime) {
+          case SHORT -> Stream.LOG_PADS;
+          case MEDIUM -> Stream.DATA;
+          case LONG -> Stream.PADS;
+        };
     return new ArrayWrite(context, array, stream, source, onComplete);
   }
 
