@@ -39,16 +39,16 @@ public final class CacheMemory {
     return (long) (LIVE_BYTES_FRACTION * liveBytes);
   }
 
-  void addLeader() {
+  public void addLeader() {
     leaderCount.incrementAndGet();
   }
 
-  void removeLeader() {
+  public void removeLeader() {
     leaderCount.decrementAndGet();
   }
 
   /** Returns the bytes that the cache and the pool of a shard of {@code liveBytes} may hold. */
-  long getFairShareBytes(long liveBytes) {
+  public long getFairShareBytes(long liveBytes) {
     int count = Math.max(1, leaderCount.get());
     return Math.clamp(computeNeededBytes(liveBytes), minBytes / count, maxBytes / count);
   }

@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.api;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -66,7 +67,7 @@ public record ShardStatus(
    * @param backupPosition that of the last applied log entry; null from release 0.3.0
    */
   public record LeaderStatus(
-      Outcome.@Nullable RefusalCause refusalCause,
+      @Nullable RefusalCause refusalCause,
       List<Integer> unreachableProviders,
       int padPoolSize,
       @JsonProperty("relocation_pool_size") int shufflePoolSize,
@@ -84,7 +85,7 @@ public record ShardStatus(
 
     /** Returns whether fetches are served. A shard whose disks are full refuses only stores. */
     public boolean servesFetches() {
-      return refusalCause == null || refusalCause == Outcome.RefusalCause.DISK_FULL;
+      return refusalCause == null || refusalCause == RefusalCause.DISK_FULL;
     }
   }
 

@@ -1,0 +1,146 @@
+package com.vadelma.vault.engine;
+
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.state.DirectoryListener;
+import com.vadelma.vault.engine.cache.BlockCache;
+import com.vadelma.vault.engine.core.Barrier;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Permutations;
+import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.failover.Refill;
+import com.vadelma.vault.engine.jobs.JobRunner;
+import com.vadelma.vault.engine.jobs.JobScheduler;
+import com.vadelma.vault.engine.log.WriteAheadLog;
+import com.vadelma.vault.engine.records.RecordService;
+import com.vadelma.vault.engine.rounds.RoundClock;
+import com.vadelma.vault.engine.rounds.Rounds;
+import com.vadelma.vault.engine.rounds.StepReader;
+import com.vadelma.vault.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Connects the parts of a leader that move blocks: the log, rounds, jobs and the refill. It exists
+ * once the leader knows that its directory is current.
+ */
+final class DataPath implements DirectoryListener, JobScheduler.Host {
+  private final LeaderContext context;
+  private final ShardStorage storage;
+  private final BlockCache cache;
+  private final Permutations permutations;
+  private final JobScheduler jobs;
+  private final WriteAheadLog log;
+  private final Rounds rounds;
+  private final RoundClock clock;
+  private final Refill refill;
+  private final List<Runnable> deletions = new ArrayList<>();
+  private boolean hasPreparedLog;
+
+  DataPath(
+      LeaderContext context,
+      Barrier barrier,
+      Proposer proposer,
+      ShardStorage storage,
+      JobRunner jobRunner,
+      BlockCache cache,
+      RecordService records) {
+    this.context = context;
+    this.storage = storage;
+    this.cache = cache;
+    permutations = new Permutations(context);
+    jobs = new JobScheduler(context, proposer, storage, jobRunner, this);
+    log =
+        new WriteAheadLog(
+            context, barrier, proposer, storage, jobs, cache, records.getWaitingWrites());
+    var reader = new StepReader(context, storage.getArrays(), permutations, cache);
+    rounds = new Rounds(context, proposer, cache, records.getMissedBlocks(), reader);
+    clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
+    refill = new Refill(context, storage.getArrays(), permutations, cache, reader);
+  }
+
+  void start() {
+    context.directory.setListener(this);
+    refill.start();
+  }
+
+  void stop() {
+    context.directory.setListener(DirectoryListener.NONE);
+    jobs.stop();
+  }
+
+  /** Starts whatever work the last events have made possible. */
+  void poll(boolean hasRequests) {
+    if (hasRequests) {
+      clock.recordRequest();
+    }
+    // Without requests, faults must not cause writes, so lost pads are not replaced.
+    if (clock.isInUse() || !hasPreparedLog) {
+      hasPreparedLog |= log.prepareExtents();
+    }
+    log.proposeBatches();
+    jobs.pollJobs();
+    clock.poll();
+    // A deletion during the refill would make it wait for an extent that is gone.
+    if (!deletions.isEmpty() && refill.isComplete()) {
+      deletions.forEach(Runnable::run);
+      deletions.clear();
+    }
+  }
+
+  int countReadyLogCells() {
+    return log.countReadyCells();
+  }
+
+  @Override
+  public void onBlockLogged(int block, int writeIndex, int batchOffset, int byteCount) {
+    log.onBlockLogged(block, writeIndex, batchOffset, byteCount);
+  }
+
+  @Override
+  public void onBlockRemoved(int block) {
+    cache.removeBlock(block);
+  }
+
+  @Override
+  public void onBlockUnpinned(int block) {
+    cache.unpinBlock(block);
+  }
+
+  @Override
+  public void onArrayReleased(StoredArray array) {
+    permutations.forgetArray(array);
+    deletions.add(() -> storage.deleteArray(array));
+  }
+
+  @Override
+  public void onLogExtentReleased(LogExtent extent) {
+    deletions.add(() -> storage.deleteLogExtent(extent));
+  }
+
+  @Override
+  public long getCompletedStep() {
+    return refill.isComplete() ? rounds.getCompletedStep() : -1;
+  }
+
+  @Override
+  public byte[] getPinnedBlock(int block) {
+    return cache.getPinnedValue(block);
+  }
+
+  @Override
+  public double getCacheFraction() {
+    return (double) cache.getCapacityBytes()
+        / Math.max(1, BlockCache.weighShard(context.directory));
+  }
+
+  @Override
+  public boolean isUrgent() {
+    return log.isBlocked() || rounds.isMemoryFull() || rounds.lacksHeadroom();
+  }
+
+  @Override
+  public boolean hasRecentRequests() {
+    return clock.isInUse();
+  }
+}

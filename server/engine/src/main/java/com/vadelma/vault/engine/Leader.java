@@ -1,0 +1,349 @@
+package com.vadelma.vault.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.directory.blocks.BlockTable;
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.cache.BlockCache;
+import com.vadelma.vault.engine.core.Barrier;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.records.OperationTracker;
+import com.vadelma.vault.engine.records.RecordService;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.storage.ShardStorage;
+import com.vadelma.vault.storage.StorageEnvironment;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one shard for one epoch. All its state is in memory and is discarded when it stops.
+ *
+ * <pre>
+ * BEGINNING -> CHECKING  the epoch's first log entry is applied, and with it all earlier ones
+ * CHECKING  -> CREATING  the providers hold nothing that the directory does not know
+ * CREATING  -> SERVING   the shard has its first arrays
+ * </pre>
+ *
+ * Operations that arrive before it serves wait, up to their timeout.
+ */
+final class Leader {
+  private static final long TIMEOUT_CHECK_NANOS = MILLISECONDS.toNanos(50);
+  private static final int MAX_PENDING_OPERATIONS = 32_768;
+
+  /** Leaves the directory room for all stores that have been admitted. */
+  private static final int MAX_ADMITTED_BLOCKS = BlockTable.MAX_BLOCK_COUNT - (4 << 20);
+
+  private enum Phase {
+    BEGINNING,
+    CHECKING,
+    CREATING,
+    SERVING
+  }
+
+  private final EngineEnvironment environment;
+  private final ShardDirectory directory;
+  private final LeaderContext context;
+  private final Barrier barrier = new Barrier();
+  private final BlockCache cache = new BlockCache();
+  private final Proposer proposer;
+  private final ShardStorage storage;
+  private final RecordService records;
+  private final OperationTracker tracker;
+  private @Nullable DataPath dataPath;
+  private Phase phase = Phase.BEGINNING;
+  private boolean hasProposedFormat;
+
+  /** {@code onFailure} must stop this leader, and may start another in the same term. */
+  Leader(
+      EngineEnvironment environment,
+      ShardDirectory directory,
+      ReplicatedLog log,
+      long term,
+      Runnable onFailure) {
+    this.environment = environment;
+    this.directory = directory;
+    context =
+        new LeaderContext(
+            environment.shard(),
+            environment.settings(),
+            directory,
+            environment.scheduler(),
+            environment.random(),
+            environment.keyring(),
+            environment.metrics());
+    proposer = new Proposer(context, barrier, log, term, onFailure);
+    storage =
+        new ShardStorage(
+            new StorageEnvironment(
+                environment.shard(),
+                environment.shardCount(),
+                context,
+                context.random,
+                environment.keyring(),
+                environment.membership(),
+                environment.transport(),
+                environment.storageMetrics()),
+            new StorageHost());
+    records =
+        new RecordService(
+            context,
+            barrier,
+            proposer,
+            cache,
+            environment.backgroundExecutor(),
+            environment.random());
+    tracker = records.getTracker();
+  }
+
+  long getEpoch() {
+    return context.epoch;
+  }
+
+  boolean hasBegun() {
+    return phase != Phase.BEGINNING;
+  }
+
+  void start() {
+    environment.cacheMemory().addLeader();
+    context.setPoller(this::startPendingWork);
+    context.schedulePeriodically(TIMEOUT_CHECK_NANOS, this::runPeriodicChecks);
+    context.requestPoll();
+  }
+
+  void stop() {
+    context.deactivate();
+    storage.stop();
+    if (dataPath != null) {
+      dataPath.stop();
+    }
+    environment.cacheMemory().removeLeader();
+    tracker.abandonAll(RefusalCause.NOT_LEADER);
+  }
+
+  /** Delivers the result of this leader's oldest unapplied command. */
+  void onCommandApplied(CommandResult result) {
+    proposer.onCommandApplied(result);
+  }
+
+  /** Follows the results of all commands of one of this leader's log entries. */
+  void onLogEntryApplied() {
+    proposer.onLogEntryApplied();
+    if (phase == Phase.BEGINNING) {
+      phase = Phase.CHECKING;
+      storage.start();
+    }
+    context.requestPoll();
+  }
+
+  void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
+    RefusalCause cause = findRefusalCause(operation);
+    if (cause == null) {
+      records.submit(operation, callback, submissionNanos);
+      context.requestPoll();
+    } else {
+      callback.accept(new Outcome.Refused(cause));
+    }
+  }
+
+  private void startPendingWork() {
+    if (phase == Phase.CHECKING
+        && storage.hasCheckedProviders()
+        && !storage.hasFoundUnknownExtent()) {
+      startDataPath();
+    }
+    if (dataPath != null && !storage.hasFoundUnknownExtent()) {
+      if (phase == Phase.CREATING && directory.isCreated()) {
+        phase = Phase.SERVING;
+        records.beginServing();
+      }
+      boolean hasRequests = tracker.size() > 0;
+      barrier.releaseWaiters();
+      dataPath.poll(hasRequests);
+    } else if (proposer.hasQueuedWork()) {
+      proposer.expediteLogEntry();
+    }
+    proposer.proposeLogEntries();
+  }
+
+  private void startDataPath() {
+    if (directory.getFormat() == null) {
+      proposeFormat();
+      return;
+    }
+    phase = Phase.CREATING;
+    resizeCache();
+    dataPath =
+        new DataPath(context, barrier, proposer, storage, environment.jobRunner(), cache, records);
+    dataPath.start();
+  }
+
+  private void proposeFormat() {
+    if (!hasProposedFormat) {
+      hasProposedFormat = true;
+      proposer.enqueueCommand(
+          new Command.Create(
+              selectClosingProvider(),
+              context.settings.padFormat().getPadBytes(),
+              context.settings.dummyRatio(),
+              0),
+          _ -> {});
+    }
+  }
+
+  /** The closing provider has most of the traffic, so the role rotates and avoids PostgreSQL. */
+  private int selectClosingProvider() {
+    Membership membership = environment.membership().get();
+    List<Integer> nativeProviders =
+        membership.nodes().stream()
+            .map(Membership.StorageMember::provider)
+            .distinct()
+            .filter(
+                provider ->
+                    membership.listActiveNodes(provider).stream()
+                        .allMatch(node -> node.kind() == Membership.StorageKind.NATIVE))
+            .sorted()
+            .toList();
+    return nativeProviders.isEmpty()
+        ? context.shard % Membership.PROVIDER_COUNT
+        : nativeProviders.get(context.shard % nativeProviders.size());
+  }
+
+  private void resizeCache() {
+    cache.setCapacityBytes(
+        environment.cacheMemory().getFairShareBytes(BlockCache.weighShard(directory)));
+  }
+
+  private void runPeriodicChecks() {
+    resizeCache();
+    RefusalCause outage = findOutage();
+    if (outage == RefusalCause.PROVIDER_UNAVAILABLE || outage == RefusalCause.RECOVERY_REQUIRED) {
+      tracker.abandonUnproposed(outage);
+    }
+    tracker.abandonStalled(diagnoseStall());
+    if (tracker.size() == 0) {
+      barrier.clearWaiters();
+    }
+  }
+
+  /** Returns why every operation is refused now, if it is. */
+  private @Nullable RefusalCause findOutage() {
+    if (storage.hasFoundUnknownExtent()) {
+      return storage.isRecoveryRequired() ? RefusalCause.RECOVERY_REQUIRED : RefusalCause.NO_QUORUM;
+    }
+    if (!storage.getUnreachableProviders().isEmpty()) {
+      return RefusalCause.PROVIDER_UNAVAILABLE;
+    }
+    return proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS) ? RefusalCause.NO_QUORUM : null;
+  }
+
+  private @Nullable RefusalCause findRefusalCause(Operation operation) {
+    RefusalCause outage = findOutage();
+    if (outage != null) {
+      return outage;
+    }
+    if (operation instanceof Operation.Store && phase == Phase.SERVING) {
+      if (isFull()) {
+        return RefusalCause.DISK_FULL;
+      }
+      if (!storage.isWritable()) {
+        return RefusalCause.PROVIDER_UNAVAILABLE;
+      }
+    }
+    return tracker.size() >= MAX_PENDING_OPERATIONS ? RefusalCause.OVERLOADED : null;
+  }
+
+  private boolean isFull() {
+    return storage.isSpaceLow() || directory.getBlockCount() > MAX_ADMITTED_BLOCKS;
+  }
+
+  private RefusalCause diagnoseStall() {
+    if (proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS / 2)) {
+      return RefusalCause.NO_QUORUM;
+    }
+    return phase == Phase.SERVING && storage.isWritable()
+        ? RefusalCause.OVERLOADED
+        : RefusalCause.PROVIDER_UNAVAILABLE;
+  }
+
+  ShardStatus.LeaderStatus getStatus() {
+    RefusalCause cause = findOutage();
+    if (cause == null && phase != Phase.SERVING) {
+      cause = phase == Phase.BEGINNING ? RefusalCause.NO_QUORUM : RefusalCause.PROVIDER_UNAVAILABLE;
+    }
+    if (cause == null && isFull()) {
+      cause = RefusalCause.DISK_FULL;
+    }
+    List<ShardStorage.NodeReport> nodes = storage.listNodes();
+    return new ShardStatus.LeaderStatus(
+        cause,
+        storage.getUnreachableProviders(),
+        dataPath == null ? 0 : dataPath.countReadyLogCells(),
+        cache.getPinnedCount(),
+        0,
+        storage.countDegradedExtents(),
+        0,
+        nodes.stream()
+            .map(
+                node ->
+                    new ShardStatus.NodeStatus(
+                        node.name(), node.reachable(), node.lowSpace(), node.extentCount()))
+            .toList(),
+        new ShardStatus.WriteFaults(
+            storage.getUnwritableProviders(),
+            nodes.stream()
+                .filter(ShardStorage.NodeReport::rejectsWrites)
+                .map(ShardStorage.NodeReport::name)
+                .toList()),
+        null,
+        null);
+  }
+
+  private final class StorageHost implements ShardStorage.Host {
+    @Override
+    public long getBarrierTicket() {
+      return barrier.getLastTicket();
+    }
+
+    @Override
+    public void onProviderReplied(int provider, long ticket) {
+      barrier.onProviderReplied(provider, ticket);
+      context.requestPoll();
+    }
+
+    @Override
+    public void awaitBarrier(Runnable action) {
+      proposer.awaitCommit(action);
+    }
+
+    @Override
+    public long getNextExtentCounter() {
+      return directory.getNextExtentCounter();
+    }
+
+    @Override
+    public boolean isReferenced(long epoch, long counter) {
+      return directory.isReferenced(epoch, counter);
+    }
+
+    @Override
+    public void forEachArray(Consumer<StoredArray> action) {
+      directory.forEachArray(action);
+    }
+
+    @Override
+    public List<LogExtent> listLogExtents() {
+      return directory.listLogExtents();
+    }
+  }
+}

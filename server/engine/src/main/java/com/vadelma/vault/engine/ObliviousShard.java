@@ -1,0 +1,211 @@
+package com.vadelma.vault.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.directory.codec.LogEntryCodec;
+import com.vadelma.vault.directory.commands.LogEntry;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Shard;
+import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.SplitStatus;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a shard's log to its directory, and runs a {@link Leader} while this gateway leads. */
+public final class ObliviousShard implements Shard {
+  private static final long RESTART_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final int MAX_DRAINED_SUBMISSIONS = 256;
+
+  private final EngineEnvironment environment;
+  private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
+  private ShardDirectory directory = new ShardDirectory();
+  private @Nullable Leader leader;
+  private Runnable restartLeader = () -> {};
+
+  /** Counts changes of leadership, so that a delayed restart can tell that it is outdated. */
+  private long leadershipChangeCount;
+
+  private record Submission(Operation operation, Consumer<Outcome> callback, long nanos) {}
+
+  public ObliviousShard(EngineEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** Returns the applied state, for checkers. Use it only on the shard thread. */
+  public ShardDirectory getDirectory() {
+    return directory;
+  }
+
+  @Override
+  public void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
+    submissions.add(new Submission(operation, callback, submissionNanos));
+    scheduleDrain();
+  }
+
+  private void scheduleDrain() {
+    if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
+      environment.scheduler().execute(this::drainSubmissions);
+    }
+  }
+
+  private void drainSubmissions() {
+    isDrainScheduled.set(false);
+    var batch = new ArrayList<Submission>();
+    while (batch.size() < MAX_DRAINED_SUBMISSIONS && !submissions.isEmpty()) {
+      batch.add(submissions.remove());
+    }
+    if (!submissions.isEmpty()) {
+      scheduleDrain();
+    }
+    // A loop of its own, so that the cache misses of the lookups overlap.
+    for (Submission submission : batch) {
+      directory.prefetchRecord(submission.operation().tag());
+    }
+    for (Submission submission : batch) {
+      if (leader == null) {
+        submission.callback().accept(new Outcome.Refused(Outcome.RefusalCause.NOT_LEADER));
+      } else {
+        leader.submit(submission.operation(), submission.callback(), submission.nanos());
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<TagListing> listTags(int partition) {
+    var tags = new CompletableFuture<TagListing>();
+    // Sends a fetch only to pass the barrier, after which applied state is known to be current.
+    submit(
+        new Operation.Fetch(new RecordTag(0, 0), Precondition.NONE, true),
+        outcome -> {
+          if (outcome instanceof Outcome.Refused refused) {
+            tags.completeExceptionally(
+                new IllegalStateException("the shard refused: " + refused.cause()));
+          } else {
+            tags.complete(new TagListing(directory.listTags(partition), List.of()));
+          }
+        },
+        environment.scheduler().nanoTime());
+    return tags;
+  }
+
+  @Override
+  public CompletableFuture<ShardStatus> getStatus() {
+    return CompletableFuture.supplyAsync(this::buildStatus, environment.scheduler());
+  }
+
+  private ShardStatus buildStatus() {
+    return new ShardStatus(
+        environment.shard(),
+        directory.getRecordCount(),
+        directory.getBodyBytes(),
+        directory.getStoredSlotCount(),
+        0,
+        Math.min(
+            directory.getOldestKeyGeneration(), environment.keyring().get().getCurrentGeneration()),
+        new ShardStatus.ExtentCounts(
+            0, 0, MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
+        null,
+        leader == null ? null : leader.getStatus());
+  }
+
+  @Override
+  public CompletableFuture<SplitStatus> getSplitStatus() {
+    return CompletableFuture.completedFuture(new SplitStatus(true, List.of(), List.of()));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("shards of the oblivious engine cannot be split"));
+  }
+
+  @Override
+  public Executor getExecutor() {
+    return environment.scheduler();
+  }
+
+  @Override
+  public void applyLogEntry(long term, byte[] bytes) {
+    LogEntry entry = LogEntryCodec.decodeLogEntry(bytes);
+    Leader current = leader;
+    if (current != null && entry.epoch() == current.getEpoch()) {
+      if (directory.applyLogEntry(term, entry, current::onCommandApplied)) {
+        current.onLogEntryApplied();
+      } else {
+        restartLeader.run();
+      }
+      return;
+    }
+    // Stops before another leader's entry takes effect, since the cache follows the directory.
+    if (current != null && current.hasBegun() && entry.sequence() == 0) {
+      restartLeader.run();
+    }
+    directory.applyLogEntry(term, entry, _ -> {});
+  }
+
+  @Override
+  public void startLeading(ReplicatedLog log, long term) {
+    stopLeading();
+    restartLeader = () -> scheduleRestart(log, term);
+    leader = new Leader(environment, directory, log, term, restartLeader);
+    leader.start();
+  }
+
+  /** Begins a new epoch, whose first log entry makes the directory ignore the rest of this one. */
+  private void scheduleRestart(ReplicatedLog log, long term) {
+    stopLeading();
+    long expectedChangeCount = leadershipChangeCount;
+    environment
+        .scheduler()
+        .schedule(
+            RESTART_DELAY_NANOS,
+            () -> {
+              if (leadershipChangeCount == expectedChangeCount) {
+                startLeading(log, term);
+              }
+            });
+  }
+
+  @Override
+  public void stopLeading() {
+    leadershipChangeCount++;
+    Leader stopped = leader;
+    leader = null;
+    if (stopped != null) {
+      stopped.stop();
+    }
+  }
+
+  @Override
+  public Checkpoint captureCheckpoint() {
+    Snapshot snapshot = directory.createSnapshot();
+    return output -> snapshot.writeTo(new DataOutputStream(output));
+  }
+
+  @Override
+  public Runnable readCheckpoint(InputStream input) throws IOException {
+    ShardDirectory restored = ShardDirectory.readFrom(new DataInputStream(input));
+    return () -> {
+      stopLeading();
+      directory = restored;
+    };
+  }
+}

@@ -1,0 +1,53 @@
+package com.vadelma.vault.engine.cache;
+
+import com.vadelma.vault.common.LinearHashTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One block in a {@link BlockCache}.
+ *
+ * <pre>
+ * AWAITED  -> PINNED    its round or the refill has supplied its value
+ * PINNED   -> UNPINNED  its step has left the window
+ * </pre>
+ */
+public final class CachedBlock extends LinearHashTable.Node<CachedBlock> {
+  enum State {
+    AWAITED,
+    PINNED,
+    UNPINNED
+  }
+
+  /** Receives the value of an awaited block. */
+  public interface Reader {
+    void acceptBlock(int index, byte[] value);
+  }
+
+  final int weight;
+  State state = State.AWAITED;
+  byte @Nullable [] value;
+
+  /** Whether a request used it while it was pinned. */
+  boolean isReused;
+
+  @Nullable Reader reader;
+  int readerIndex;
+  CachedBlock older = this;
+  CachedBlock newer = this;
+
+  CachedBlock(int block, int weight) {
+    super(block);
+    this.weight = weight;
+  }
+
+  /** Returns the bytes, which never change, or null while they are awaited. */
+  public byte @Nullable [] getValue() {
+    return value;
+  }
+
+  /** Replaces the one reader that gets the value, together with {@code index}, when it arrives. */
+  public void setReader(Reader newReader, int index) {
+    reader = newReader;
+    readerIndex = index;
+  }
+}

@@ -1,0 +1,2 @@
+/** What all parts of a leader share: its thread and clock, the Raft log and the barrier. */
+package com.vadelma.vault.engine.core;

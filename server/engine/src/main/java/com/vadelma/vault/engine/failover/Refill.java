@@ -1,0 +1,152 @@
+package com.vadelma.vault.engine.failover;
+
+import static com.vadelma.vault.directory.extents.StoredArray.SHARE_BYTES;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.PadExpander;
+import com.vadelma.vault.crypto.Permutation;
+import com.vadelma.vault.directory.blocks.TakenRound;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.RetainedLog;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.engine.cache.BlockCache;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Permutations;
+import com.vadelma.vault.engine.rounds.RepeatedRead;
+import com.vadelma.vault.engine.rounds.StepReader;
+import com.vadelma.vault.storage.arrays.ArrayStore;
+import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
+import com.vadelma.vault.storage.arrays.ArrayStore.ValueSink;
+import com.vadelma.vault.storage.arrays.SlotList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Restores the pinned blocks of a new leader, newest first. It reads every slot of every round in
+ * the window and all retained log extents whole, so providers see only what they have seen before.
+ * Requests go on meanwhile, and only jobs wait.
+ */
+public final class Refill {
+  private static final int CHUNK_STEPS = 4096;
+
+  /** Of chunks, and of log extents. Two keep the link busy while one is being opened. */
+  private static final int CONCURRENT_READS = 2;
+
+  private final LeaderContext context;
+  private final ArrayStore arrays;
+  private final Permutations permutations;
+  private final BlockCache cache;
+  private final StepReader reader;
+  private final PadExpander expander = new PadExpander();
+  private final ArrayDeque<TakenRound> rounds;
+  private final ArrayDeque<RetainedLog> logs;
+  private int runningCount = 2 * CONCURRENT_READS;
+
+  /** Must precede this leader's first round and batch. */
+  public Refill(
+      LeaderContext context,
+      ArrayStore arrays,
+      Permutations permutations,
+      BlockCache cache,
+      StepReader reader) {
+    this.context = context;
+    this.arrays = arrays;
+    this.permutations = permutations;
+    this.cache = cache;
+    this.reader = reader;
+    rounds = new ArrayDeque<>(context.directory.listWindowRounds());
+    logs = new ArrayDeque<>(context.directory.listRetainedLogs());
+  }
+
+  public void start() {
+    for (int count = 0; count < CONCURRENT_READS; count++) {
+      readNextLog();
+      readNextChunk();
+    }
+  }
+
+  public boolean isComplete() {
+    return runningCount == 0;
+  }
+
+  private void readNextChunk() {
+    if (rounds.isEmpty()) {
+      runningCount--;
+      return;
+    }
+    var chunk = new ArrayList<TakenRound>();
+    for (int stepCount = 0; stepCount < CHUNK_STEPS && !rounds.isEmpty(); ) {
+      chunk.add(rounds.removeLast());
+      stepCount += chunk.getLast().getReadingStepCount();
+    }
+    reader.readRounds(chunk, Priority.BULK, () -> context.execute(this::readNextChunk));
+  }
+
+  private void readNextLog() {
+    if (logs.isEmpty()) {
+      runningCount--;
+    } else {
+      new LogRead(logs.removeLast()).start();
+    }
+  }
+
+  private final class LogRead {
+    private final RetainedLog log;
+    private final byte[] cells;
+    private int remainingCount = Membership.PROVIDER_COUNT;
+
+    LogRead(RetainedLog log) {
+      this.log = log;
+      cells = new byte[Arrays.stream(log.batchCellCounts()).sum() * SHARE_BYTES];
+    }
+
+    void start() {
+      LogExtent extent = log.extent();
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        if (provider == extent.closingProvider()) {
+          readShares(
+              SHARE_BYTES,
+              (sink, callback) ->
+                  arrays.readLogBatches(extent, log.batchCellCounts(), sink, callback));
+        } else {
+          readPads(extent.getPadArray(provider));
+        }
+      }
+    }
+
+    private void readPads(StoredArray pads) {
+      Permutation permutation = permutations.createPermutation(pads);
+      var slots = new SlotList(pads.slotCount());
+      for (int cell = 0; cell < pads.slotCount(); cell++) {
+        slots.addSlot(pads, permutation.getPosition(cell));
+      }
+      readShares(
+          pads.valueBytes(),
+          (sink, callback) ->
+              arrays.readSlots(pads.provider(), slots, Priority.BULK, sink, callback));
+    }
+
+    private void readShares(int valueBytes, BiConsumer<ValueSink, Consumer<int[]>> attempt) {
+      ValueSink sink =
+          (cell, buffer, offset) -> {
+            if (cell * SHARE_BYTES < cells.length) {
+              expander.xorShare(buffer, offset, valueBytes, cells, cell * SHARE_BYTES, SHARE_BYTES);
+            }
+          };
+      new RepeatedRead(context, attempt, sink, this::onProviderComplete).start();
+    }
+
+    private void onProviderComplete() {
+      if (--remainingCount == 0) {
+        context.directory.forEachLoggedBlock(
+            log,
+            (block, offset, byteCount) ->
+                cache.pinBlock(block, Arrays.copyOfRange(cells, offset, offset + byteCount)));
+        context.execute(Refill.this::readNextLog);
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** How a new leader restores the pinned blocks. */
+package com.vadelma.vault.engine.failover;

@@ -1,0 +1,76 @@
+package com.vadelma.vault.engine.jobs;
+
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader knows of an unfinished job. A name is written by one attempt only.
+ *
+ * <pre>
+ * PLANNED   -> RUNNING    its earlier rounds are complete, and it has a layout and its rate
+ * RUNNING   -> WRITTEN    each output has its write quorum
+ * RUNNING   -> FAILED     an output has not
+ * WRITTEN   -> FINISHING  all earlier jobs are, and the outputs are durable
+ * WRITTEN   -> FAILED     an output is not durable
+ * FAILED    -> RENAMING   after a backoff; an inherited job starts as FAILED
+ * RENAMING  -> PLANNED    RetryJob has been applied
+ * </pre>
+ */
+final class JobAttempt {
+  enum State {
+    PLANNED,
+    RUNNING,
+    WRITTEN,
+    FINISHING,
+    FAILED,
+    RENAMING
+  }
+
+  /** Of the outputs' values. It is public, unlike the size of the job's buffer, which it bounds. */
+  final long outputBytes;
+
+  /** Of the values that the job reads and writes. */
+  final long transferBytes;
+
+  PlannedJob job;
+  State state;
+  long enteredStateNanos;
+  int failureCount;
+
+  /** The outputs that this leader has started to write under the job's present names. */
+  List<StoredArray> arrays = List.of();
+
+  List<WriteReceipt> receipts = List.of();
+  JobRunner.@Nullable RunningJob runningJob;
+  boolean isPaced;
+
+  JobAttempt(PlannedJob job, State state, long nowNanos) {
+    this.job = job;
+    this.state = state;
+    enteredStateNanos = nowNanos;
+    outputBytes =
+        job.outputs().stream()
+            .mapToLong(output -> (long) output.slotCount() * output.valueBytes())
+            .sum();
+    transferBytes = outputBytes + job.inputs().stream().mapToLong(JobAttempt::countReadBytes).sum();
+  }
+
+  private static long countReadBytes(PlannedJob.Input input) {
+    long readCount = Arrays.stream(input.readRanks()).map(Long::bitCount).sum();
+    return (input.array().slotCount() - readCount) * input.array().valueBytes();
+  }
+
+  void enterState(State newState, long nowNanos) {
+    state = newState;
+    enteredStateNanos = nowNanos;
+  }
+
+  /** Returns whether half of the job's lag is used when its provider's clock is {@code clock}. */
+  boolean isLate(long clock) {
+    return !job.isRefresh() && clock - job.dueClock() >= job.deadline() - clock;
+  }
+}

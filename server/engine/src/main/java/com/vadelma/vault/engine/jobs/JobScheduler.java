@@ -1,0 +1,375 @@
+package com.vadelma.vault.engine.jobs;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.jobs.JobAttempt.State;
+import com.vadelma.vault.engine.jobs.JobRunner.RunningJob;
+import com.vadelma.vault.storage.ShardStorage;
+import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each job of one leader from its plan to its finish; {@link JobAttempt} lists the states.
+ * Confined to the shard thread, where it does no work for single slots.
+ */
+public final class JobScheduler {
+  /** The leader's state on which jobs depend. */
+  public interface Host {
+    /** Returns the step before which all rounds are complete, or -1 during a refill. */
+    long getCompletedStep();
+
+    /** Returns the contents of a pinned block, which must never change. */
+    byte[] getPinnedBlock(int block);
+
+    /** Returns the size of the cache as a fraction of the records' bytes. */
+    double getCacheFraction();
+
+    /** Returns whether requests wait for the window to advance. */
+    boolean isUrgent();
+
+    /** Returns whether a client has sent a request in the last seconds, even a refused one. */
+    boolean hasRecentRequests();
+  }
+
+  private static final int MAX_RUNNING_JOBS_PER_PROVIDER = 8;
+
+  /** Bounds the buffers of one provider's jobs, except that one job can always run. */
+  private static final long MAX_RUNNING_OUTPUT_BYTES = 64L << 20;
+
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(8);
+
+  /** A provider that fails every job must not keep a shard without requests writing. */
+  private static final long MAX_IDLE_BACKOFF_NANOS = HOURS.toNanos(1);
+
+  /** How long a written job waits for the verification of its nodes before it counts as failed. */
+  private static final long DURABILITY_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** For conditions whose change is no event: a layout, and durability. */
+  private static final long RECHECK_NANOS = MILLISECONDS.toNanos(100);
+
+  private final LeaderContext context;
+  private final ShardDirectory directory;
+  private final Proposer proposer;
+  private final ShardStorage storage;
+  private final JobRunner runner;
+  private final Host host;
+  private final JobPlanner planner;
+  private final JobPacer pacer;
+
+  /** In the order of their plans. */
+  private final ArrayDeque<JobAttempt> attempts = new ArrayDeque<>();
+
+  private final Map<StoredArray, RunningJob> logPadWrites = new LinkedHashMap<>();
+  private final int[] runningJobCounts = new int[Membership.PROVIDER_COUNT];
+  private final long[] runningOutputBytes = new long[Membership.PROVIDER_COUNT];
+  private boolean hasInheritedJobs;
+  private boolean isStopped;
+  private long nextPollNanos;
+
+  public JobScheduler(
+      LeaderContext context, Proposer proposer, ShardStorage storage, JobRunner runner, Host host) {
+    this.context = context;
+    this.proposer = proposer;
+    this.storage = storage;
+    this.runner = runner;
+    this.host = host;
+    directory = context.directory;
+    planner = new JobPlanner(context, proposer, host::getCacheFraction, this::onJobPlanned);
+    pacer = new JobPacer(context);
+    nextPollNanos = context.nanoTime();
+  }
+
+  /** Does all that is possible now. Call it after every event, once the epoch has begun. */
+  public void pollJobs() {
+    if (isStopped) {
+      return;
+    }
+    if (!hasInheritedJobs) {
+      inheritJobs();
+    }
+    boolean hasNewSteps = pacer.updateStepRate();
+    boolean isLate = isLate();
+    boolean hasFinished = finishJobs();
+    if (hasNewSteps || hasFinished) {
+      planner.planExpectedJobs((long) (pacer.getStepsPerSecond() * context.roundDelayNanos / 1e9));
+    }
+    boolean hasPlanned = planner.planDueJobs();
+    if (isLate && (hasFinished || hasPlanned)) {
+      proposer.expediteLogEntry();
+    }
+    advanceJobs(isLate);
+  }
+
+  /**
+   * Fills {@code pads} with the dummy slots of {@code padSeed}, whose ranks are the cells.
+   *
+   * @param onComplete runs on the shard thread, with null if the write failed
+   */
+  public void writeLogPads(
+      StoredArray pads, byte[] padSeed, Consumer<@Nullable WriteReceipt> onComplete) {
+    logPadWrites.put(
+        pads,
+        runner.startJob(
+            JobSpecification.forLogPads(pads, padSeed),
+            pacer.reserveLogPadRate((long) pads.slotCount() * pads.valueBytes()),
+            receipts ->
+                context.execute(
+                    () -> {
+                      if (logPadWrites.remove(pads) != null) {
+                        WriteReceipt receipt = receipts == null ? null : receipts.getFirst();
+                        storage.recordWrite(pads, receipt);
+                        onComplete.accept(receipt);
+                      }
+                    })));
+  }
+
+  /** Cancels all running jobs. The next leader runs them again. */
+  public void stop() {
+    isStopped = true;
+    for (JobAttempt attempt : attempts) {
+      if (attempt.runningJob != null) {
+        attempt.runningJob.cancel();
+      }
+    }
+    logPadWrites.values().forEach(RunningJob::cancel);
+    logPadWrites.clear();
+  }
+
+  /** An earlier leader may have written parts of their names, or may still be writing them. */
+  private void inheritJobs() {
+    hasInheritedJobs = true;
+    for (PlannedJob job : directory.getJobs()) {
+      attempts.add(new JobAttempt(job, State.FAILED, context.nanoTime()));
+    }
+  }
+
+  private void onJobPlanned(PlannedJob job) {
+    var attempt = new JobAttempt(job, State.PLANNED, context.nanoTime());
+    attempts.add(attempt);
+    if (!job.isRefresh()) {
+      pacer.recordPlan(attempt);
+    }
+    context.requestPoll();
+  }
+
+  /** One late job ends the pacing of all, since it cannot finish before the earlier ones. */
+  private boolean isLate() {
+    for (JobAttempt attempt : attempts) {
+      if (attempt.state != State.FINISHING
+          && attempt.isLate(directory.getClock(attempt.job.provider()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void advanceJobs(boolean isLate) {
+    if (attempts.isEmpty()) {
+      return;
+    }
+    boolean isPaced = !isLate && directory.isCreated() && !host.isUrgent();
+    long completedStep = host.getCompletedStep();
+    int blockedProviders = 0;
+    for (JobAttempt attempt : attempts) {
+      int providerBit = 1 << attempt.job.provider();
+      if (attempt.state == State.FAILED) {
+        retryJob(attempt);
+      } else if (attempt.state == State.PLANNED
+          && (blockedProviders & providerBit) == 0
+          && attempt.job.planStep() <= completedStep) {
+        blockedProviders |= tryStartJob(attempt, isPaced) ? 0 : providerBit;
+      } else if (attempt.runningJob != null && attempt.isPaced && !isPaced) {
+        attempt.isPaced = false;
+        attempt.runningJob.removeRateLimit();
+      }
+    }
+  }
+
+  private boolean tryStartJob(JobAttempt attempt, boolean isPaced) {
+    int provider = attempt.job.provider();
+    if (runningJobCounts[provider] == MAX_RUNNING_JOBS_PER_PROVIDER
+        || (runningJobCounts[provider] > 0
+            && runningOutputBytes[provider] + attempt.outputBytes > MAX_RUNNING_OUTPUT_BYTES)) {
+      return false;
+    }
+    long delayNanos = isPaced ? pacer.getStartDelayNanos(provider) : 0;
+    if (delayNanos > 0) {
+      schedulePoll(delayNanos);
+      return false;
+    }
+    // There is no layout while the provider's retry budget is spent.
+    Layout layout = storage.selectStripeLayout(provider);
+    if (layout == null) {
+      schedulePoll(RECHECK_NANOS);
+      return false;
+    }
+    JobSpecification specification = createSpecification(attempt.job, layout);
+    runningJobCounts[provider]++;
+    runningOutputBytes[provider] += attempt.outputBytes;
+    attempt.enterState(State.RUNNING, context.nanoTime());
+    attempt.arrays = specification.outputs().stream().map(JobSpecification.Output::array).toList();
+    attempt.isPaced = isPaced;
+    attempt.runningJob =
+        runner.startJob(
+            specification,
+            isPaced ? pacer.reserveRate(attempt) : JobRunner.UNLIMITED_RATE,
+            receipts -> context.execute(() -> onJobEnded(attempt, receipts)));
+    return true;
+  }
+
+  private JobSpecification createSpecification(PlannedJob job, Layout layout) {
+    var outputs = new ArrayList<JobSpecification.Output>();
+    for (PlannedJob.Output output : job.outputs()) {
+      PlannedJob.Evictions evictions = output.evictions();
+      var blocks = new ArrayList<byte @Nullable []>(evictions.getCount());
+      for (int index = 0; index < evictions.getCount(); index++) {
+        // The number of a removed block may already belong to another record.
+        int block = evictions.blocks()[index];
+        boolean isLive = directory.getStepOfBlock(block) == evictions.steps()[index];
+        blocks.add(isLive ? host.getPinnedBlock(block) : null);
+      }
+      var array =
+          new StoredArray(
+              output.name(), job.provider(), layout, output.slotCount(), output.valueBytes());
+      outputs.add(
+          new JobSpecification.Output(
+              array, output.padSeed(), output.sources(), evictions, blocks));
+    }
+    return new JobSpecification(
+        job.provider(),
+        job.inputs(),
+        outputs,
+        Objects.requireNonNull(directory.getFormat()).padBytes(),
+        job.tier() < Addresses.TOP_LEVEL);
+  }
+
+  private void onJobEnded(JobAttempt attempt, @Nullable List<WriteReceipt> receipts) {
+    runningJobCounts[attempt.job.provider()]--;
+    runningOutputBytes[attempt.job.provider()] -= attempt.outputBytes;
+    attempt.runningJob = null;
+    if (receipts == null) {
+      failJob(attempt);
+    } else {
+      for (int index = 0; index < receipts.size(); index++) {
+        storage.recordWrite(attempt.arrays.get(index), receipts.get(index));
+      }
+      attempt.receipts = receipts;
+      attempt.enterState(State.WRITTEN, context.nanoTime());
+    }
+  }
+
+  /** Proposes the finish of the oldest jobs that are durable; returns whether there were any. */
+  private boolean finishJobs() {
+    boolean hasProposed = false;
+    for (JobAttempt attempt : attempts) {
+      if (attempt.state == State.WRITTEN && checkDurability(attempt)) {
+        proposeFinish(attempt);
+        hasProposed = true;
+      }
+      if (attempt.state != State.FINISHING) {
+        break;
+      }
+    }
+    return hasProposed;
+  }
+
+  /** A node may have restarted or lost its disk while the job waited for the earlier ones. */
+  private boolean checkDurability(JobAttempt attempt) {
+    if (attempt.receipts.stream().allMatch(storage::isDurable)) {
+      return true;
+    }
+    if (context.nanoTime() - attempt.enteredStateNanos < DURABILITY_TIMEOUT_NANOS) {
+      schedulePoll(RECHECK_NANOS);
+    } else {
+      failJob(attempt);
+    }
+    return false;
+  }
+
+  private void proposeFinish(JobAttempt attempt) {
+    PlannedJob job = attempt.job;
+    attempt.enterState(State.FINISHING, context.nanoTime());
+    List<Layout> layouts = attempt.receipts.stream().map(WriteReceipt::layout).toList();
+    proposer.enqueueCommand(
+        new Command.Finish(job.id(), job.listNames(), layouts, job.checksum()),
+        result -> {
+          if (result instanceof CommandResult.Rejected) {
+            throw new IllegalStateException("the directory rejected Finish of job " + job.id());
+          }
+          attempts.remove();
+          context.requestPoll();
+        });
+    if (job.isRefresh()) {
+      planner.planRefreshJob();
+    }
+  }
+
+  private void failJob(JobAttempt attempt) {
+    attempt.enterState(State.FAILED, context.nanoTime());
+    attempt.failureCount++;
+    attempt.arrays.forEach(array -> storage.recordWrite(array, null));
+  }
+
+  private void retryJob(JobAttempt attempt) {
+    long delayNanos =
+        attempt.enteredStateNanos + computeBackoffNanos(attempt.failureCount) - context.nanoTime();
+    if (delayNanos > 0) {
+      schedulePoll(delayNanos);
+      return;
+    }
+    attempt.enterState(State.RENAMING, context.nanoTime());
+    proposer.enqueueCommand(
+        new Command.RetryJob(attempt.job.id(), context.getKeyring().getCurrentGeneration()),
+        result -> onJobRenamed(attempt, result));
+  }
+
+  private long computeBackoffNanos(int failureCount) {
+    boolean isAwaited = host.hasRecentRequests() || !directory.isCreated();
+    long maxNanos = isAwaited ? MAX_BACKOFF_NANOS : MAX_IDLE_BACKOFF_NANOS;
+    return failureCount == 0
+        ? 0
+        : Math.min(maxNanos, MIN_BACKOFF_NANOS << Math.min(2 * (failureCount - 1), 20));
+  }
+
+  private void onJobRenamed(JobAttempt attempt, CommandResult result) {
+    if (!(result instanceof CommandResult.JobPlanned(PlannedJob renamedJob))) {
+      throw new IllegalStateException("the directory rejected RetryJob of job " + attempt.job.id());
+    }
+    // The deletion needs no proof of a backup: no Finish was proposed for these names, and a leader
+    // that recovers an earlier directory renames the job before it runs it.
+    attempt.arrays.forEach(storage::deleteArray);
+    attempt.arrays = List.of();
+    attempt.job = renamedJob;
+    attempt.enterState(State.PLANNED, context.nanoTime());
+    context.requestPoll();
+  }
+
+  /** The context polls after each of its tasks, so an empty one is enough. */
+  private void schedulePoll(long delayNanos) {
+    long now = context.nanoTime();
+    if (nextPollNanos - now <= 0 || now + delayNanos - nextPollNanos < 0) {
+      nextPollNanos = now + delayNanos;
+      context.schedule(delayNanos, () -> {});
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package com.vadelma.vault.engine.jobs;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.crypto.Permutation;
+import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.extents.ExtentName;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.schedule.PlannedJob.Input;
+import com.vadelma.vault.engine.jobs.JobSpecification.Output;
+import com.vadelma.vault.engine.jobs.LocalJobRunner.Worker;
+import com.vadelma.vault.storage.StorageEnvironment;
+import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
+import com.vadelma.vault.storage.arrays.ArrayStore.Transfer;
+import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
+import com.vadelma.vault.storage.arrays.SlotList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all unread slots of a job's inputs, and then writes its outputs, on one worker thread.
+ *
+ * <p>No request depends on which slots are live: the reads are in position order, and a bad slot is
+ * read again even if its value is discarded.
+ */
+final class LocalJob implements JobRunner.RunningJob {
+  private static final int DISCARDED = -1;
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(30);
+
+  private final Worker worker;
+  private final Scheduler scheduler;
+  private final JobSpecification specification;
+  private final Consumer<@Nullable List<WriteReceipt>> onComplete;
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final @Nullable WriteReceipt[] receipts;
+  private double bytesPerSecond;
+  private @Nullable SlotBuffer carriedValues;
+  private boolean hasEnded;
+
+  LocalJob(
+      Worker worker,
+      JobSpecification specification,
+      double bytesPerSecond,
+      Consumer<@Nullable List<WriteReceipt>> onComplete) {
+    this.worker = worker;
+    this.specification = specification;
+    this.bytesPerSecond = bytesPerSecond;
+    this.onComplete = onComplete;
+    scheduler = worker.environment().scheduler();
+    receipts = new WriteReceipt[specification.outputs().size()];
+  }
+
+  void start() {
+    worker.thread().pendingSlotCount.addAndGet(specification.countOutputSlots());
+    scheduler.execute(this::readInputs);
+  }
+
+  @Override
+  public void removeRateLimit() {
+    scheduler.execute(
+        () -> {
+          bytesPerSecond = JobRunner.UNLIMITED_RATE;
+          applyRate();
+        });
+  }
+
+  @Override
+  public void cancel() {
+    scheduler.execute(this::releaseResources);
+  }
+
+  private void readInputs() {
+    int sourceCount = specification.outputs().stream().mapToInt(out -> out.sources().length).sum();
+    int valueBytes = specification.outputs().getFirst().array().valueBytes();
+    var buffer = new SlotBuffer(worker.thread().bufferPool, sourceCount, valueBytes);
+    carriedValues = buffer;
+    int slotCount = specification.inputs().stream().mapToInt(in -> in.array().slotCount()).sum();
+    var slots = new SlotList(slotCount);
+    var bufferIndexes = new IntArrayList(slotCount);
+    int listedSourceCount = 0;
+    for (Input input : specification.inputs()) {
+      int[] bufferIndexesByRank = locateSources(input);
+      int[] ranks = computeRanks(input.array());
+      for (int position = 0; position < ranks.length; position++) {
+        int bufferIndex = bufferIndexesByRank[ranks[position]];
+        if (!input.wasRead(ranks[position])) {
+          slots.addSlot(input.array(), position);
+          bufferIndexes.add(bufferIndex);
+          listedSourceCount += bufferIndex == DISCARDED ? 0 : 1;
+        }
+      }
+    }
+    if (listedSourceCount != sourceCount) {
+      // The output would carry what an earlier job left in the buffer.
+      throw new IllegalStateException(
+          "only %d of %d sources are unread input slots".formatted(listedSourceCount, sourceCount));
+    }
+    readSlots(slots, bufferIndexes, buffer, MIN_BACKOFF_NANOS);
+  }
+
+  /** Returns the index in the buffer of each rank of {@code input}. */
+  private int[] locateSources(Input input) {
+    int[] bufferIndexes = new int[input.array().slotCount()];
+    Arrays.fill(bufferIndexes, DISCARDED);
+    int bufferIndex = 0;
+    for (Output output : specification.outputs()) {
+      for (int address : output.sources()) {
+        if (Addresses.getHandle(address) == input.handle()) {
+          bufferIndexes[Addresses.getRank(address)] = bufferIndex;
+        }
+        bufferIndex++;
+      }
+    }
+    return bufferIndexes;
+  }
+
+  private void readSlots(
+      SlotList slots, IntArrayList bufferIndexes, SlotBuffer buffer, long backoffNanos) {
+    if (hasEnded) {
+      return;
+    }
+    if (slots.size() == 0) {
+      writeOutputs(buffer);
+      return;
+    }
+    transfers.add(
+        worker
+            .arrays()
+            .readSlots(
+                specification.provider(),
+                slots,
+                Priority.BULK,
+                (index, value, offset) -> {
+                  if (bufferIndexes.getInt(index) != DISCARDED) {
+                    buffer.storeValue(bufferIndexes.getInt(index), value, offset);
+                  }
+                },
+                badIndexes -> onSlotsRead(slots, bufferIndexes, buffer, backoffNanos, badIndexes)));
+    applyRate();
+  }
+
+  private void onSlotsRead(
+      SlotList slots,
+      IntArrayList bufferIndexes,
+      SlotBuffer buffer,
+      long backoffNanos,
+      int[] badIndexes) {
+    transfers.clear();
+    if (badIndexes.length == 0) {
+      writeOutputs(buffer);
+      return;
+    }
+    var badSlots = new SlotList(badIndexes.length);
+    var badBufferIndexes = new IntArrayList(badIndexes.length);
+    for (int index : badIndexes) {
+      badSlots.addSlot(slots.getArray(index), slots.getPosition(index));
+      badBufferIndexes.add(bufferIndexes.getInt(index));
+    }
+    long nextBackoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    scheduler.schedule(
+        backoffNanos, () -> readSlots(badSlots, badBufferIndexes, buffer, nextBackoffNanos));
+  }
+
+  private void writeOutputs(SlotBuffer buffer) {
+    int firstCarriedIndex = 0;
+    for (Output output : specification.outputs()) {
+      int outputIndex = transfers.size();
+      int[] ranks = computeRanks(output.array());
+      transfers.add(
+          worker
+              .arrays()
+              .writeArray(
+                  output.array(),
+                  specification.isShortLived(),
+                  new OutputValues(
+                      output, specification.padBytes(), ranks, buffer, firstCarriedIndex),
+                  receipt -> onOutputWritten(outputIndex, receipt)));
+      firstCarriedIndex += output.sources().length;
+    }
+    applyRate();
+  }
+
+  private void onOutputWritten(int outputIndex, @Nullable WriteReceipt receipt) {
+    receipts[outputIndex] = receipt;
+    if (receipt == null) {
+      releaseResources();
+      onComplete.accept(null);
+    } else if (Arrays.stream(receipts).allMatch(Objects::nonNull)) {
+      releaseResources();
+      onComplete.accept(Arrays.stream(receipts).map(Objects::requireNonNull).toList());
+    }
+  }
+
+  private void applyRate() {
+    for (Transfer transfer : transfers) {
+      transfer.setBytesPerSecond(bytesPerSecond / transfers.size());
+    }
+  }
+
+  private void releaseResources() {
+    if (!hasEnded) {
+      hasEnded = true;
+      transfers.forEach(Transfer::cancel);
+      transfers.clear();
+      Objects.requireNonNull(carriedValues).releaseChunks();
+      worker.thread().pendingSlotCount.addAndGet(-specification.countOutputSlots());
+    }
+  }
+
+  private int[] computeRanks(StoredArray array) {
+    StorageEnvironment environment = worker.environment();
+    ExtentName name = array.name();
+    return Permutation.forArray(
+            environment.keyring().get(),
+            environment.shard(),
+            array.provider(),
+            name.epoch(),
+            name.counter(),
+            name.keyGeneration(),
+            array.slotCount())
+        .computeRanks();
+  }
+}

@@ -1,0 +1,169 @@
+package com.vadelma.vault.engine.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.PadStream;
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.jobs.JobScheduler;
+import com.vadelma.vault.storage.ShardStorage;
+import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Opens log extents and writes their pads ahead of the batches that need them. */
+final class LogExtentSupply {
+  private static final int MIN_SPARE_EXTENTS = 2;
+  private static final int MAX_SPARE_EXTENTS = 6;
+
+  /** The spare extents cover this time at the recent rate. */
+  private static final long LEAD_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(8);
+
+  private final LeaderContext context;
+  private final Proposer proposer;
+  private final ShardStorage storage;
+  private final JobScheduler jobs;
+
+  /** Those that have had no batch, in the order of their opening. */
+  private final List<OpenLogExtent> spares = new ArrayList<>();
+
+  private int openingCount;
+  private int nextClosingProvider;
+  private int targetCount = MIN_SPARE_EXTENTS;
+  private long lastTakeNanos;
+  private long backoffNanos;
+  private long resumeNanos;
+
+  LogExtentSupply(
+      LeaderContext context, Proposer proposer, ShardStorage storage, JobScheduler jobs) {
+    this.context = context;
+    this.proposer = proposer;
+    this.storage = storage;
+    this.jobs = jobs;
+    nextClosingProvider = context.random.nextInt(Membership.PROVIDER_COUNT);
+    resumeNanos = context.nanoTime();
+    lastTakeNanos = resumeNanos - LEAD_NANOS;
+  }
+
+  int countReadyExtents() {
+    return (int) spares.stream().filter(OpenLogExtent::hasAllPads).count();
+  }
+
+  /** Opens the missing extents, and returns whether there were any. */
+  boolean openExtents() {
+    boolean hasOpened = false;
+    while (spares.size() + openingCount < targetCount
+        && context.nanoTime() - resumeNanos >= 0
+        && storage.isWritable()
+        && tryOpenExtent()) {
+      hasOpened = true;
+    }
+    return hasOpened;
+  }
+
+  private boolean tryOpenExtent() {
+    var layouts = new ArrayList<Layout>();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      Layout layout =
+          provider == nextClosingProvider
+              ? storage.selectCopyLayout(provider)
+              : storage.selectStripeLayout(provider);
+      if (layout == null) {
+        return false;
+      }
+      layouts.add(layout);
+    }
+    openingCount++;
+    proposer.enqueueCommand(
+        new Command.OpenLog(
+            context.getKeyring().getCurrentGeneration(), nextClosingProvider, layouts),
+        result -> writePads(((CommandResult.LogOpened) result).extent()));
+    nextClosingProvider = (nextClosingProvider + 1) % Membership.PROVIDER_COUNT;
+    return true;
+  }
+
+  private void writePads(LogExtent extent) {
+    openingCount--;
+    var open = new OpenLogExtent(extent);
+    spares.add(open);
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      if (provider != extent.closingProvider()) {
+        byte[] seed = context.drawSeed(Command.SEED_BYTES);
+        open.pads.add(new PadStream(seed));
+        jobs.writeLogPads(
+            extent.getPadArray(provider), seed, receipt -> onPadsWritten(open, receipt));
+      }
+    }
+  }
+
+  private void onPadsWritten(OpenLogExtent open, @Nullable WriteReceipt receipt) {
+    if (receipt == null) {
+      abandonExtent(open);
+    } else {
+      open.padReceipts.add(receipt);
+    }
+    context.requestPoll();
+  }
+
+  /** Returns an extent whose pads are durable, or null if there is none yet. */
+  @Nullable OpenLogExtent takeExtent() {
+    for (OpenLogExtent open : List.copyOf(spares)) {
+      if (open.hasAllPads() && !hasDurablePads(open)) {
+        abandonExtent(open);
+      } else if (open.hasAllPads()) {
+        spares.remove(open);
+        long now = context.nanoTime();
+        long extentsPerLead = Math.ceilDiv(LEAD_NANOS, Math.max(1, now - lastTakeNanos));
+        targetCount = Math.clamp(extentsPerLead + 1, MIN_SPARE_EXTENTS, MAX_SPARE_EXTENTS);
+        lastTakeNanos = now;
+        return open;
+      }
+    }
+    return null;
+  }
+
+  /** A node that has restarted since its acknowledgement may have lost the pads. */
+  boolean hasDurablePads(OpenLogExtent open) {
+    for (WriteReceipt receipt : open.padReceipts) {
+      if (!storage.isDurable(receipt)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Closes an extent whose pads were wasted, and delays the next, so that faults cost few bytes.
+   */
+  void abandonExtent(OpenLogExtent open) {
+    if (!open.isClosed) {
+      backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+      resumeNanos = context.nanoTime() + backoffNanos;
+      closeExtent(open);
+    }
+  }
+
+  /** Must follow the proposal of the extent's last batch. */
+  void closeExtent(OpenLogExtent open) {
+    if (!open.isClosed) {
+      open.isClosed = true;
+      spares.remove(open);
+      proposer.enqueueCommand(new Command.CloseLog(open.extent.name()), _ -> {});
+    }
+  }
+
+  /** Shortens the delay after the next fault. */
+  void onBatchProposed() {
+    backoffNanos -= backoffNanos / 64;
+  }
+}

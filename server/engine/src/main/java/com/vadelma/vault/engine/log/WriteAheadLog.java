@@ -1,0 +1,264 @@
+package com.vadelma.vault.engine.log;
+
+import static com.vadelma.vault.directory.extents.StoredArray.SHARE_BYTES;
+
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.engine.cache.BlockCache;
+import com.vadelma.vault.engine.core.Barrier;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.core.SizeLadder;
+import com.vadelma.vault.engine.jobs.JobScheduler;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.storage.ShardStorage;
+import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes stores durable, a batch at a time.
+ *
+ * <pre>
+ * SENT     -> PROPOSED  its closing shares and its pads are durable, all providers have replied
+ *                       since it left, and all earlier batches are proposed
+ * SENT     -> failed    its put or an earlier one failed, or a pad may be lost; its stores wait again
+ * PROPOSED -> applied   its blocks are dirty, and its stores are answered
+ * </pre>
+ */
+public final class WriteAheadLog {
+  private static final int MAX_BATCH_BYTES = LogExtent.MAX_BATCH_CELLS * SHARE_BYTES;
+  private static final int MAX_SENT_BATCHES = 8;
+
+  private final LeaderContext context;
+  private final Barrier barrier;
+  private final Proposer proposer;
+  private final ShardStorage storage;
+  private final BlockCache cache;
+  private final WaitingWrites writes;
+  private final LogExtentSupply supply;
+  private final ArrayDeque<Batch> sentBatches = new ArrayDeque<>();
+  private final ArrayDeque<Batch> proposedBatches = new ArrayDeque<>();
+  private final byte[] buffer = new byte[MAX_BATCH_BYTES];
+  private @Nullable OpenLogExtent current;
+
+  /** The cells of the batches that are sent or proposed, and so not yet in the directory. */
+  private int unappliedCells;
+
+  private boolean isBlocked;
+
+  private static final class Batch {
+    final BatchContents contents;
+    final OpenLogExtent extent;
+    final int firstCell;
+    final int cellCount;
+    final long ticket;
+    @Nullable WriteReceipt receipt;
+
+    /** Whether the round whose log entry it should have shared has left. */
+    boolean isLate;
+
+    Batch(BatchContents contents, OpenLogExtent extent, int cellCount, long ticket) {
+      this.contents = contents;
+      this.extent = extent;
+      this.cellCount = cellCount;
+      this.ticket = ticket;
+      firstCell = extent.nextCell;
+    }
+  }
+
+  public WriteAheadLog(
+      LeaderContext context,
+      Barrier barrier,
+      Proposer proposer,
+      ShardStorage storage,
+      JobScheduler jobs,
+      BlockCache cache,
+      WaitingWrites writes) {
+    this.context = context;
+    this.barrier = barrier;
+    this.proposer = proposer;
+    this.storage = storage;
+    this.cache = cache;
+    this.writes = writes;
+    supply = new LogExtentSupply(context, proposer, storage, jobs);
+  }
+
+  /** Returns whether stores wait for memory or for the retained log, which only steps can free. */
+  public boolean isBlocked() {
+    return isBlocked && hasWaitingWrites();
+  }
+
+  public boolean hasWaitingWrites() {
+    return writes.getWaitingBytes() > 0;
+  }
+
+  /** Returns the cells whose pads are ready. */
+  public int countReadyCells() {
+    return supply.countReadyExtents() * LogExtent.CELL_COUNT
+        + (current == null ? 0 : LogExtent.CELL_COUNT - current.nextCell);
+  }
+
+  /** Writes the pads of later batches. Returns whether it began to. */
+  public boolean prepareExtents() {
+    return supply.openExtents();
+  }
+
+  /** Sends the waiting stores, in several batches only if they fill one. */
+  public void sendBatches() {
+    boolean hasSent = hasWaitingWrites() && trySendBatch();
+    while (hasSent && writes.getWaitingBytes() >= MAX_BATCH_BYTES / 2) {
+      hasSent = trySendBatch();
+    }
+  }
+
+  private boolean trySendBatch() {
+    if (sentBatches.size() >= MAX_SENT_BATCHES) {
+      return false;
+    }
+    long neededBytes = Math.min(writes.getWaitingBytes(), MAX_BATCH_BYTES);
+    OpenLogExtent extent = selectExtent(countCells((int) neededBytes));
+    if (extent == null) {
+      return false;
+    }
+    long admissibleBytes = computeAdmissibleBytes();
+    BatchContents contents = writes.takeBatch(MAX_BATCH_BYTES, admissibleBytes);
+    isBlocked = contents == null || admissibleBytes < neededBytes;
+    if (contents == null) {
+      return false;
+    }
+    int cellCount = countCells(contents.getByteCount());
+    var batch = new Batch(contents, extent, cellCount, barrier.takeTicket());
+    contents.copyBytes(buffer);
+    Arrays.fill(buffer, contents.getByteCount(), cellCount * SHARE_BYTES, (byte) 0);
+    extent.applyPads(buffer, cellCount);
+    extent.nextCell += cellCount;
+    extent.unproposedBatchCount++;
+    unappliedCells += cellCount;
+    sentBatches.add(batch);
+    storage
+        .getArrays()
+        .writeLogBatch(
+            extent.extent,
+            batch.firstCell,
+            cellCount,
+            buffer,
+            receipt -> onBatchWritten(batch, receipt));
+    context.metrics.addCount(Counter.LOG_BATCHES, 1);
+    context.metrics.addCount(Counter.LOG_PAGES, cellCount);
+    return true;
+  }
+
+  private static int countCells(int byteCount) {
+    return SizeLadder.roundUp(Math.ceilDiv(byteCount, SHARE_BYTES));
+  }
+
+  /** Returns the bytes that keep the pinned blocks in the cache, and the dirty ones in the log. */
+  private long computeAdmissibleBytes() {
+    long logCells =
+        context.directory.getMaxLogAgeCells()
+            - context.directory.getOldestDirtyAgeCells()
+            - unappliedCells;
+    // Padding adds up to a quarter.
+    long logBytes = (logCells - SizeLadder.MIN_SIZE) * SHARE_BYTES * 4 / 5;
+    return Math.min(logBytes, cache.getPinnableBytes() - (long) unappliedCells * SHARE_BYTES);
+  }
+
+  private @Nullable OpenLogExtent selectExtent(int cellCount) {
+    OpenLogExtent previous = current;
+    if (previous == null || previous.nextCell + cellCount > LogExtent.CELL_COUNT) {
+      current = supply.takeExtent();
+      if (previous != null) {
+        closeIfUsedUp(previous);
+      }
+    }
+    return current;
+  }
+
+  private void closeIfUsedUp(OpenLogExtent extent) {
+    if (!extent.equals(current) && extent.unproposedBatchCount == 0) {
+      supply.closeExtent(extent);
+    }
+  }
+
+  private void onBatchWritten(Batch batch, @Nullable WriteReceipt receipt) {
+    batch.receipt = receipt;
+    if (receipt == null && sentBatches.contains(batch)) {
+      failSentBatches();
+    }
+    context.requestPoll();
+  }
+
+  /**
+   * Fails all sent batches, since a later one may continue an upload of the failed one. Their
+   * extents take no more batches, so that no pad is used twice.
+   */
+  private void failSentBatches() {
+    context.metrics.addCount(Counter.FAILED_ROUNDS, 1);
+    while (!sentBatches.isEmpty()) {
+      Batch batch = sentBatches.removeLast();
+      unappliedCells -= batch.cellCount;
+      batch.contents.onFailed();
+      supply.abandonExtent(batch.extent);
+    }
+    if (current != null && current.isClosed) {
+      current = null;
+    }
+  }
+
+  /**
+   * Makes the batches that are on their way take a log entry of their own once they are durable.
+   */
+  public void markBatchesLate() {
+    sentBatches.forEach(batch -> batch.isLate = true);
+  }
+
+  /** Proposes the batches that have become durable, in order. */
+  public void proposeBatches() {
+    while (!sentBatches.isEmpty()) {
+      Batch batch = sentBatches.element();
+      WriteReceipt receipt = batch.receipt;
+      if (receipt == null || !barrier.hasContactedProviders(batch.ticket)) {
+        return;
+      }
+      if (storage.isDurable(receipt) && supply.hasDurablePads(batch.extent)) {
+        proposeBatch(sentBatches.remove());
+      } else {
+        failSentBatches();
+      }
+    }
+  }
+
+  private void proposeBatch(Batch batch) {
+    proposedBatches.add(batch);
+    proposer.enqueueCommand(
+        new Command.AppendLog(
+            batch.extent.extent.name(),
+            batch.firstCell,
+            batch.cellCount,
+            batch.contents.proposeWrites()),
+        this::onBatchApplied);
+    if (batch.isLate) {
+      proposer.expediteLogEntry();
+    }
+    supply.onBatchProposed();
+    batch.extent.unproposedBatchCount--;
+    closeIfUsedUp(batch.extent);
+  }
+
+  /** See {@link com.vadelma.vault.directory.state.DirectoryListener#onBlockLogged}. */
+  public void onBlockLogged(int block, int writeIndex, int batchOffset, int byteCount) {
+    proposedBatches.element().contents.onBlockLogged(block, writeIndex, batchOffset, byteCount);
+  }
+
+  private void onBatchApplied(CommandResult result) {
+    if (!(result instanceof CommandResult.Appended appended)) {
+      throw new IllegalStateException("the directory rejected a batch of an open log extent");
+    }
+    Batch batch = proposedBatches.remove();
+    unappliedCells -= batch.cellCount;
+    batch.contents.onApplied(appended.results());
+  }
+}

@@ -1,0 +1,257 @@
+package com.vadelma.vault.engine.records;
+
+import com.vadelma.vault.crypto.RecordCipher;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.records.RecordEntry;
+import com.vadelma.vault.engine.cache.BlockCache;
+import com.vadelma.vault.engine.cache.CachedBlock;
+import com.vadelma.vault.engine.core.Barrier;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.OperationTrace.Stage;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers fetches from the directory, the cache or rounds.
+ *
+ * <p>A fetch returns a version that was current in applied state at some time between its arrival
+ * and its answer, and the barrier shows that this state was not stale. A write that is applied
+ * meanwhile makes the fetch start again, on blocks that are dirty and so cached.
+ */
+final class FetchTable {
+  private static final Logger LOG = LoggerFactory.getLogger(FetchTable.class);
+  private static final int MAX_READS = 4096;
+  private static final long MAX_LARGE_BYTES = 128L << 20;
+
+  private final LeaderContext context;
+  private final Barrier barrier;
+  private final BlockCache cache;
+  private final OperationTracker tracker;
+  private final RecordCryptor cryptor;
+  private final AbsenceVersions absenceVersions;
+  private final MissQueue misses;
+  private final Map<RecordTag, RecordRead> reads = new HashMap<>();
+
+  /** The bytes of the large records that are being read or decrypted. */
+  private long largeBytes;
+
+  FetchTable(
+      LeaderContext context,
+      Barrier barrier,
+      BlockCache cache,
+      OperationTracker tracker,
+      RecordCryptor cryptor,
+      AbsenceVersions absenceVersions) {
+    this.context = context;
+    this.barrier = barrier;
+    this.cache = cache;
+    this.tracker = tracker;
+    this.cryptor = cryptor;
+    this.absenceVersions = absenceVersions;
+    misses = new MissQueue(context, cache, this::refuseWaiters);
+  }
+
+  MissQueue getMisses() {
+    return misses;
+  }
+
+  void addFetch(PendingOperation pending) {
+    barrier.addWaiter(
+        () -> {
+          pending.hasPassedBarrier = true;
+          answerIfReady(pending);
+        });
+    startFetch(pending);
+  }
+
+  /** Must follow each applied command that has changed the record of {@code tag}. */
+  void onRecordChanged(RecordTag tag) {
+    RecordRead read = reads.get(tag);
+    if (read != null) {
+      endRead(read);
+      read.waiters.stream().filter(waiter -> !waiter.isFinished()).forEach(this::startFetch);
+    }
+  }
+
+  private void startFetch(PendingOperation pending) {
+    var fetch = (Operation.Fetch) pending.operation;
+    pending.onAbandoned = null;
+    RecordEntry entry = context.directory.findRecord(fetch.tag());
+    if (entry == null) {
+      long absenceVersion = fetch.watchesAbsence() ? absenceVersions.assignVersion(fetch.tag()) : 0;
+      setOutcome(pending, new Outcome.NotFound(absenceVersion));
+    } else if (!fetch.precondition().passesIfMatch(entry.version())) {
+      setOutcome(pending, new Outcome.PreconditionFailed());
+    } else if (!fetch.precondition().passesIfNoneMatch(entry.version())) {
+      setOutcome(pending, new Outcome.NotModified(entry.version()));
+    } else if (fetch.metadataOnly() || entry.bodyBytes() > fetch.maxBodyBytes()) {
+      fetchMetadata(pending, fetch.tag(), entry);
+    } else {
+      fetchBody(pending, fetch.tag(), entry);
+    }
+  }
+
+  /** Reads no block. The media type is part of the ciphertext, so it is known only if cached. */
+  private void fetchMetadata(PendingOperation pending, RecordTag tag, RecordEntry entry) {
+    byte[][] blocks = new byte[entry.blocks().length][];
+    if (entry.bodyBytes() > RecordCryptor.MAX_INLINE_BYTES || !copyCachedBlocks(entry, blocks)) {
+      setOutcome(pending, new Outcome.Metadata(entry.version(), entry.bodyBytes(), null));
+      return;
+    }
+    cryptor.openRecord(
+        tag,
+        entry,
+        blocks,
+        opened ->
+            setOutcome(
+                pending,
+                new Outcome.Metadata(
+                    entry.version(),
+                    entry.bodyBytes(),
+                    opened == null ? null : opened.mediaType())));
+  }
+
+  private void fetchBody(PendingOperation pending, RecordTag tag, RecordEntry entry) {
+    pending.recordBytes = entry.bodyBytes();
+    RecordRead read = reads.get(tag);
+    if (read != null) {
+      context.metrics.addCount(Counter.CACHE_MISSES, 1);
+      addWaiter(read, pending);
+      return;
+    }
+    int largeRecordBytes = countLargeBytes(entry);
+    if (largeBytes + largeRecordBytes > MAX_LARGE_BYTES) {
+      tracker.abandonOperation(pending, RefusalCause.OVERLOADED);
+      return;
+    }
+    byte[][] blocks = new byte[entry.blocks().length][];
+    if (copyCachedBlocks(entry, blocks)) {
+      context.metrics.addCount(Counter.CACHE_HITS, 1);
+      openRecord(tag, entry, blocks, List.of(pending));
+    } else if (reads.size() >= MAX_READS) {
+      tracker.abandonOperation(pending, RefusalCause.OVERLOADED);
+    } else {
+      context.metrics.addCount(Counter.CACHE_MISSES, 1);
+      addWaiter(startRead(tag, entry, blocks), pending);
+    }
+  }
+
+  private static int countLargeBytes(RecordEntry entry) {
+    return entry.bodyBytes() > RecordCryptor.MAX_INLINE_BYTES ? entry.bodyBytes() : 0;
+  }
+
+  /** Fills the elements of {@code blocks} that are cached, and returns whether all are. */
+  private boolean copyCachedBlocks(RecordEntry entry, byte[][] blocks) {
+    boolean isComplete = true;
+    for (int index = 0; index < blocks.length; index++) {
+      CachedBlock cached = cache.findBlock(entry.blocks()[index]);
+      byte[] value = cached == null ? null : cached.getValue();
+      if (cached == null || value == null) {
+        isComplete = false;
+      } else {
+        cache.markUsed(cached);
+        blocks[index] = value;
+      }
+    }
+    return isComplete;
+  }
+
+  private RecordRead startRead(RecordTag tag, RecordEntry entry, byte[][] blocks) {
+    var read = new RecordRead(tag, entry, blocks, this::onBlockArrived);
+    for (int index = 0; index < blocks.length; index++) {
+      if (blocks[index] != null) {
+        continue;
+      }
+      read.missingCount++;
+      int block = entry.blocks()[index];
+      // The round of an abandoned fetch, or the refill, supplies such a block.
+      if (cache.findBlock(block) != null || context.directory.isPinned(block)) {
+        cache.awaitBlock(block, context.directory.getBlockBytes(block)).setReader(read, index);
+      } else {
+        read.unrequestedIndexes.add(index);
+      }
+    }
+    reads.put(tag, read);
+    largeBytes += countLargeBytes(entry);
+    misses.addRead(read);
+    return read;
+  }
+
+  private void addWaiter(RecordRead read, PendingOperation pending) {
+    read.waiters.add(pending);
+    pending.onAbandoned =
+        () -> {
+          if (++read.abandonedCount == read.waiters.size()) {
+            endRead(read);
+          }
+        };
+  }
+
+  private void refuseWaiters(RecordRead read) {
+    endRead(read);
+    read.waiters.forEach(waiter -> tracker.abandonOperation(waiter, RefusalCause.OVERLOADED));
+  }
+
+  private void endRead(RecordRead read) {
+    if (!read.isEnded) {
+      read.isEnded = true;
+      reads.remove(read.tag);
+      largeBytes -= countLargeBytes(read.entry);
+      misses.removeRead(read);
+    }
+  }
+
+  private void onBlockArrived(RecordRead read) {
+    if (read.missingCount == 0) {
+      endRead(read);
+      openRecord(read.tag, read.entry, read.blocks, read.waiters);
+    } else if (read.isLarge()) {
+      long now = context.nanoTime();
+      read.waiters.forEach(waiter -> waiter.lastProgressNanos = now);
+    }
+  }
+
+  private void openRecord(
+      RecordTag tag, RecordEntry entry, byte[][] blocks, List<PendingOperation> waiters) {
+    largeBytes += countLargeBytes(entry);
+    cryptor.openRecord(
+        tag,
+        entry,
+        blocks,
+        opened -> {
+          largeBytes -= countLargeBytes(entry);
+          Outcome outcome = createOutcome(entry, opened);
+          for (PendingOperation waiter : waiters) {
+            setOutcome(waiter, outcome);
+          }
+        });
+  }
+
+  private Outcome createOutcome(RecordEntry entry, RecordCipher.@Nullable Opened opened) {
+    if (opened == null) {
+      LOG.error("Shard {} refuses a record whose blocks failed authentication", context.shard);
+      return new Outcome.Refused(RefusalCause.PAGE_UNREADABLE);
+    }
+    return new Outcome.Found(entry.version(), opened.id(), opened.body(), opened.mediaType());
+  }
+
+  private void setOutcome(PendingOperation pending, Outcome outcome) {
+    pending.outcome = outcome;
+    pending.trace.enterStage(Stage.COMMIT, context.nanoTime());
+    answerIfReady(pending);
+  }
+
+  private void answerIfReady(PendingOperation pending) {
+    if (pending.hasPassedBarrier && pending.outcome != null) {
+      tracker.finishOperation(pending, pending.outcome);
+    }
+  }
+}

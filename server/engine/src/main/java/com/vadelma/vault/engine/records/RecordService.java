@@ -1,0 +1,94 @@
+package com.vadelma.vault.engine.records;
+
+import com.vadelma.vault.engine.cache.BlockCache;
+import com.vadelma.vault.engine.core.Barrier;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.log.WaitingWrites;
+import com.vadelma.vault.engine.rounds.MissedBlocks;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Connects the parts of one leader that know records, and hands each operation to its part. */
+public final class RecordService {
+  /** Bounds one task. It exceeds what one task submits, so that the queue cannot keep growing. */
+  private static final int EARLY_OPERATIONS_PER_SLICE = 512;
+
+  private final LeaderContext context;
+  private final OperationTracker tracker;
+  private final FetchTable fetches;
+  private final WriteProposer writes;
+  private final StoreQueue stores;
+
+  /** The operations that arrived before the leader began to serve. */
+  private final ArrayDeque<PendingOperation> earlyOperations = new ArrayDeque<>();
+
+  private boolean isServing;
+
+  public RecordService(
+      LeaderContext context,
+      Barrier barrier,
+      Proposer proposer,
+      BlockCache cache,
+      Executor backgroundExecutor,
+      SecureRandom secureRandom) {
+    this.context = context;
+    tracker = new OperationTracker(context);
+    var cryptor = new RecordCryptor(context, backgroundExecutor, secureRandom);
+    var absenceVersions = new AbsenceVersions(context.random);
+    fetches = new FetchTable(context, barrier, cache, tracker, cryptor, absenceVersions);
+    writes = new WriteProposer(context, barrier, proposer, tracker, fetches, absenceVersions);
+    stores = new StoreQueue(context, proposer, cache, tracker, cryptor, writes, absenceVersions);
+  }
+
+  public OperationTracker getTracker() {
+    return tracker;
+  }
+
+  public MissedBlocks getMissedBlocks() {
+    return fetches.getMisses();
+  }
+
+  public WaitingWrites getWaitingWrites() {
+    return stores;
+  }
+
+  /** Until {@link #beginServing}, an operation waits, up to its timeout. */
+  public void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
+    PendingOperation pending = tracker.trackOperation(operation, callback, submissionNanos);
+    if (isServing && earlyOperations.isEmpty()) {
+      dispatchOperation(pending);
+      return;
+    }
+    while (!earlyOperations.isEmpty() && earlyOperations.element().isFinished()) {
+      earlyOperations.remove();
+    }
+    earlyOperations.add(pending);
+  }
+
+  /** Dispatches the early operations, one slice per task. Later ones queue behind them. */
+  public void beginServing() {
+    isServing = true;
+    for (int count = 0; count < EARLY_OPERATIONS_PER_SLICE && !earlyOperations.isEmpty(); count++) {
+      PendingOperation pending = earlyOperations.remove();
+      if (!pending.isFinished()) {
+        dispatchOperation(pending);
+      }
+    }
+    if (!earlyOperations.isEmpty()) {
+      context.execute(this::beginServing);
+    }
+  }
+
+  private void dispatchOperation(PendingOperation pending) {
+    switch (pending.operation) {
+      case Operation.Fetch _ -> fetches.addFetch(pending);
+      case Operation.Store store -> stores.addStore(pending, store);
+      case Operation.Delete delete -> writes.addDelete(pending, delete);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package com.vadelma.vault.engine.rounds;
+
+import com.vadelma.vault.directory.blocks.TakenRound;
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.cache.BlockCache;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.core.SizeLadder;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/** Proposes rounds, and reads their slots once they have committed. */
+public final class Rounds {
+  private static final int MAX_OPEN_ROUNDS = 16;
+
+  /** The write-only steps of a round while requests wait for memory or for the retained log. */
+  private static final int UNBLOCKING_STEPS = 256;
+
+  private final LeaderContext context;
+  private final ShardDirectory directory;
+  private final Proposer proposer;
+  private final BlockCache cache;
+  private final MissedBlocks misses;
+  private final StepReader reader;
+  private final RoundSizer sizer;
+
+  /** The first steps of the committed rounds whose slots are being read, in order. */
+  private final LongArrayList readingSteps = new LongArrayList();
+
+  private int unappliedRoundCount;
+  private int unappliedStepCount;
+  private int unappliedWriteBackCount;
+
+  /** The directory must be current, since the first rounds take the size of the last leader's. */
+  public Rounds(
+      LeaderContext context,
+      Proposer proposer,
+      BlockCache cache,
+      MissedBlocks misses,
+      StepReader reader) {
+    this.context = context;
+    this.proposer = proposer;
+    this.cache = cache;
+    this.misses = misses;
+    this.reader = reader;
+    directory = context.directory;
+    int inheritedSteps =
+        directory.listWindowRounds().reversed().stream()
+            .limit(MAX_OPEN_ROUNDS)
+            .mapToInt(TakenRound::getReadingStepCount)
+            .min()
+            .orElse(0);
+    sizer = new RoundSizer(inheritedSteps, context.nanoTime());
+  }
+
+  /** Returns the step before which all of this leader's rounds are complete. */
+  public long getCompletedStep() {
+    return readingSteps.isEmpty() ? directory.getStepCount() : readingSteps.getLong(0);
+  }
+
+  /** Returns whether misses wait for pinned blocks to leave the window. */
+  public boolean isMemoryFull() {
+    return misses.getWaitingCount() > 0 && cache.getPinnableBytes() < StoredArray.SHARE_BYTES;
+  }
+
+  /** Returns whether the next round must wait for a job. */
+  public boolean lacksHeadroom() {
+    return directory.getStepHeadroom() - unappliedStepCount < sizer.getBaseSteps();
+  }
+
+  /** Returns the steps that keep dirty blocks few and young, or that advance the window. */
+  public int computeWriteOnlySteps(boolean isLogBlocked) {
+    int period = directory.getEvictionPeriod();
+    long excess =
+        Math.max(
+                directory.getDirtyBlockCount() - period / 3,
+                (directory.getOldestDirtyAgeCells() - period) / 4)
+            - unappliedWriteBackCount;
+    if (isLogBlocked || isMemoryFull() || directory.hasDirtyBlockBeforeRefresh()) {
+      excess = Math.max(excess, UNBLOCKING_STEPS);
+    }
+    return roundDown(Math.clamp(excess, 0, Command.Round.MAX_STEPS));
+  }
+
+  private static int roundDown(int stepCount) {
+    return stepCount - stepCount % SizeLadder.MIN_SIZE;
+  }
+
+  /**
+   * Proposes the round of one round delay, unless jobs or earlier rounds are too far behind.
+   *
+   * @param isInUse whether clients have sent requests lately, so that it needs reading steps
+   */
+  public void proposeRound(boolean isInUse, boolean isLogBlocked) {
+    int headroom =
+        Math.min(Command.Round.MAX_STEPS, directory.getStepHeadroom() - unappliedStepCount);
+    int readingCount = 0;
+    if (isInUse) {
+      readingCount =
+          sizer.computeReadingSteps(
+              context.nanoTime(), misses.getMissedCount(), misses.getWaitingCount());
+      if (readingCount > headroom) {
+        readingCount = sizer.getBaseSteps();
+      }
+    }
+    if (readingCount > headroom || unappliedRoundCount + readingSteps.size() >= MAX_OPEN_ROUNDS) {
+      return;
+    }
+    int writeOnlyCount =
+        Math.min(computeWriteOnlySteps(isLogBlocked), roundDown(headroom - readingCount));
+    int stepCount = readingCount + writeOnlyCount;
+    if (stepCount == 0) {
+      return;
+    }
+    int[] blocks = misses.takeBlocks(readingCount);
+    unappliedRoundCount++;
+    unappliedStepCount += stepCount;
+    unappliedWriteBackCount += stepCount - blocks.length;
+    var round =
+        new Command.Round(context.drawSeed(Command.SEED_BYTES), readingCount, stepCount, blocks);
+    proposer.enqueueCommand(round, result -> onRoundApplied(round, result));
+  }
+
+  private void onRoundApplied(Command.Round round, CommandResult result) {
+    if (!(result instanceof CommandResult.RoundTaken(TakenRound taken))) {
+      throw new IllegalStateException(
+          "the directory rejected a round of " + round.stepCount() + " steps within its headroom");
+    }
+    unappliedRoundCount--;
+    unappliedStepCount -= round.stepCount();
+    unappliedWriteBackCount -= round.stepCount() - round.blocks().length;
+    context.metrics.addCount(Counter.DATA_ROUNDS, 1);
+    context.metrics.addCount(Counter.PAGES_READ, round.readingStepCount());
+    readingSteps.add(taken.getFirstStep());
+    reader.readRounds(
+        List.of(taken), Priority.INTERACTIVE, () -> readingSteps.rem(taken.getFirstStep()));
+  }
+}
