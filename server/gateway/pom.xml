@@ -24,6 +24,10 @@
       <artifactId>vadelma-shard</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-engine</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http2</artifactId>
     </dependency>

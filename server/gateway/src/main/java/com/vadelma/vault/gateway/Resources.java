@@ -10,6 +10,7 @@ import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.protocol.StorageTransport;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -36,7 +37,7 @@ final class Resources implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
 
   /** Returns the system property {@code vadelma.POOL.threads}, or half the cores up to a limit. */
-  private static int getThreadCount(String pool, int maxDefaultCount) {
+  static int getThreadCount(String pool, int maxDefaultCount) {
     int cores = Runtime.getRuntime().availableProcessors();
     return Integer.getInteger(
         "vadelma." + pool + ".threads", Math.clamp(cores / 2, 1, maxDefaultCount));
@@ -73,6 +74,11 @@ final class Resources implements AutoCloseable {
 
   Scheduler addThread(String name) {
     return new EventLoopScheduler(addGroup(EventLoops.createGroup(name, 1), 0).next());
+  }
+
+  /** Returns a thread that owns sockets as well as state. */
+  EventLoop addSocketLoop(String name) {
+    return addGroup(EventLoops.createGroup(name, 1), QUIET_PERIOD_MILLIS).next();
   }
 
   private EventLoopGroup addGroup(EventLoopGroup group, int quietMillis) {

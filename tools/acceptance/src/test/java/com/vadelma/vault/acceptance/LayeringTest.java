@@ -63,7 +63,9 @@ class LayeringTest {
     "postgresql, common protocol",
     "consensus, common",
     "shard, network common crypto protocol consensus directory",
-    "gateway, network common crypto protocol consensus directory shard postgresql",
+    "storage, common crypto protocol directory",
+    "engine, common crypto protocol consensus directory shard storage",
+    "gateway, network common crypto protocol consensus directory shard storage engine postgresql",
     "deployment, common crypto client",
     "bench, client"
   })

@@ -6,6 +6,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.OperationTrace;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.storage.StorageMetrics;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** The counters and timings of all shards of one gateway. Thread-safe. */
-public final class PrometheusShardMetrics implements ShardMetrics {
+public final class PrometheusShardMetrics implements ShardMetrics, StorageMetrics {
   private final List<CounterDataPoint> counters = new ArrayList<>();
   private final List<DistributionDataPoint> readLatencies = new ArrayList<>();
   private final List<DistributionDataPoint> writeLatencies = new ArrayList<>();
@@ -74,5 +75,25 @@ public final class PrometheusShardMetrics implements ShardMetrics {
   @Override
   public void recordBadShare(String nodeName) {
     badShares.labelValues(nodeName).inc();
+  }
+
+  @Override
+  public void countHedge() {
+    addCount(Counter.HEDGES, 1);
+  }
+
+  @Override
+  public void countSlotsRead(int slotCount) {
+    addCount(Counter.SLOTS_READ, slotCount);
+  }
+
+  @Override
+  public void countSlotsWritten(int slotCount) {
+    addCount(Counter.SLOTS_WRITTEN, slotCount);
+  }
+
+  @Override
+  public void countExtentsDeleted(int extentCount) {
+    addCount(Counter.EXTENTS_DELETED, extentCount);
   }
 }

@@ -32,7 +32,11 @@ public interface ShardMetrics {
     EXTENTS_REPAIRED,
     BACKUP_FALLBACK_BATCHES,
     FULL_BACKUPS,
-    BACKUP_PAGES;
+    BACKUP_PAGES,
+    SLOTS_READ,
+    SLOTS_WRITTEN,
+    FINISHED_JOBS,
+    FAILED_JOBS;
 
     /** Returns the name in exported metrics. Two counters keep the names of release 0.1.0. */
     public String getMetricName() {
