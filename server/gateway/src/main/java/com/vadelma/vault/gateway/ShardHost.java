@@ -2,38 +2,18 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
-import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.consensus.WriteAccess;
-import com.vadelma.vault.gateway.documents.ClusterDocuments;
-import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
-import com.vadelma.vault.gateway.monitoring.ShardTaskMetrics;
-import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageEventLoops;
-import com.vadelma.vault.shard.LeaderWarmUp;
-import com.vadelma.vault.shard.Mechanisms;
-import com.vadelma.vault.shard.ShardEnvironment;
-import com.vadelma.vault.shard.ShardReplica;
-import com.vadelma.vault.shard.api.CacheMemory;
-import com.vadelma.vault.shard.api.SegmentedLruCache;
-import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardStatus;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs each shard replica on a thread of its own, with its own connections to the providers. */
 final class ShardHost implements ReplicaHost, AutoCloseable {
@@ -136,7 +116,9 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     ReplicaFactory.Replica replica = replicaFactory.createReplica(shard, resources);
     // The replica leads only while the documents are current, because with an outdated keyring it
     // could meet data that it cannot open.
-    return frontEnd.getShards().addShard(shard, replica.shard(), replica.scheduler(), this::mayLead);
+    return frontEnd
+        .getShards()
+        .addShard(shard, replica.shard(), replica.scheduler(), this::mayLead);
   }
 
   @Override

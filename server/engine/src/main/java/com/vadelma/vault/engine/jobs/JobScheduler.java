@@ -16,7 +16,9 @@ import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.engine.jobs.JobAttempt.State;
 import com.vadelma.vault.engine.jobs.JobRunner.RunningJob;
+import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.storage.ShardStorage;
+import com.vadelma.vault.storage.arrays.ArrayStore.Lifetime;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -260,7 +262,14 @@ public final class JobScheduler {
         job.inputs(),
         outputs,
         Objects.requireNonNull(directory.getFormat()).padBytes(),
-        job.tier() < Addresses.TOP_LEVEL);
+        getLifetime(job.tier()));
+  }
+
+  private static Lifetime getLifetime(int tier) {
+    if (tier < Addresses.TOP_LEVEL) {
+      return Lifetime.SHORT;
+    }
+    return tier == Addresses.TOP_LEVEL ? Lifetime.MEDIUM : Lifetime.LONG;
   }
 
   private void onJobEnded(JobAttempt attempt, @Nullable List<WriteReceipt> receipts) {
@@ -317,6 +326,7 @@ public final class JobScheduler {
             throw new IllegalStateException("the directory rejected Finish of job " + job.id());
           }
           attempts.remove();
+          context.metrics.addCount(ShardMetrics.Counter.FINISHED_JOBS, 1);
           context.requestPoll();
         });
     if (job.isRefresh()) {
@@ -327,6 +337,7 @@ public final class JobScheduler {
   private void failJob(JobAttempt attempt) {
     attempt.enterState(State.FAILED, context.nanoTime());
     attempt.failureCount++;
+    context.metrics.addCount(ShardMetrics.Counter.FAILED_JOBS, 1);
     attempt.arrays.forEach(array -> storage.recordWrite(array, null));
   }
 

@@ -3,6 +3,7 @@ package com.vadelma.vault.engine.jobs;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob.Evictions;
 import com.vadelma.vault.directory.schedule.PlannedJob.Input;
+import com.vadelma.vault.storage.arrays.ArrayStore.Lifetime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,9 @@ import org.jspecify.annotations.Nullable;
  * It holds pad seeds and blocks, so only gateways may see it.
  *
  * @param padBytes the value length of the pads that the evictions name
- * @param isShortLived whether the outputs are deleted within seconds under load
  */
 public record JobSpecification(
-    int provider, List<Input> inputs, List<Output> outputs, int padBytes, boolean isShortLived) {
+    int provider, List<Input> inputs, List<Output> outputs, int padBytes, Lifetime lifetime) {
   private static final Evictions NO_EVICTIONS =
       new Evictions(new long[0], new int[0], new byte[0][], new int[0]);
 
@@ -36,7 +36,7 @@ public record JobSpecification(
   static JobSpecification forLogPads(StoredArray pads, byte[] padSeed) {
     var output = new Output(pads, padSeed, new int[0], NO_EVICTIONS, List.of());
     return new JobSpecification(
-        pads.provider(), List.of(), List.of(output), pads.valueBytes(), true);
+        pads.provider(), List.of(), List.of(output), pads.valueBytes(), Lifetime.SHORT);
   }
 
   int countOutputSlots() {

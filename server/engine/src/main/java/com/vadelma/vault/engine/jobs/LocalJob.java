@@ -179,7 +179,7 @@ final class LocalJob implements JobRunner.RunningJob {
               .arrays()
               .writeArray(
                   output.array(),
-                  specification.isShortLived(),
+                  specification.lifetime(),
                   new OutputValues(
                       output, specification.padBytes(), ranks, buffer, firstCarriedIndex),
                   receipt -> onOutputWritten(outputIndex, receipt)));
