@@ -8,6 +8,8 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -20,6 +22,7 @@ public final class ArrayTable {
       new SlotArray[Addresses.TIER_COUNT * Addresses.BUCKET_COUNT];
   private final BitSet usedHandles = new BitSet();
   private final BitSet retiredHandles = new BitSet();
+  private final Map<Long, StoredArray> storedArrayByCounter = new HashMap<>();
   private int arrayCount;
   private long storedSlotCount;
 
@@ -37,6 +40,11 @@ public final class ArrayTable {
 
   public @Nullable SlotArray findCurrentArray(int tier, int bucket) {
     return currentArrays[tier * Addresses.BUCKET_COUNT + bucket];
+  }
+
+  /** Returns the current or retired array whose name has {@code counter}. */
+  public @Nullable StoredArray findStoredArray(long counter) {
+    return storedArrayByCounter.get(counter);
   }
 
   public int getFreeHandleCount() {
@@ -67,7 +75,7 @@ public final class ArrayTable {
 
   public void installArray(SlotArray array, StoredArray storedArray) {
     array.setStoredArray(storedArray);
-    storedSlotCount += storedArray.slotCount();
+    addStoredArray(storedArray);
     setCurrentArray(array, array);
   }
 
@@ -89,6 +97,7 @@ public final class ArrayTable {
         usedHandles.clear(handle);
         arrayByHandle[handle] = null;
         arrayCount--;
+        storedArrayByCounter.remove(array.getStoredArray().name().counter());
         storedSlotCount -= array.getStoredArray().slotCount();
         onReleased.accept(array.getStoredArray());
       }
@@ -99,6 +108,11 @@ public final class ArrayTable {
     arrayByHandle[array.getHandle()] = array;
     usedHandles.set(array.getHandle());
     arrayCount++;
+  }
+
+  private void addStoredArray(StoredArray array) {
+    storedArrayByCounter.put(array.name().counter(), array);
+    storedSlotCount += array.slotCount();
   }
 
   private void setCurrentArray(SlotArray range, @Nullable SlotArray array) {
@@ -121,7 +135,7 @@ public final class ArrayTable {
       addArray(array);
       if (array.isRetired()) {
         retiredHandles.set(array.getHandle());
-        storedSlotCount += array.getStoredArray().slotCount();
+        addStoredArray(array.getStoredArray());
       } else if (array.isFinished()) {
         installArray(array, array.getStoredArray());
       }

@@ -3,6 +3,7 @@ package com.vadelma.vault.directory.blocks;
 import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.directory.extents.ExtentStreams;
 import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.tables.Streams;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -41,6 +42,14 @@ final class LogSegment {
 
   int getSlotCount() {
     return (Addresses.PROVIDER_COUNT - 1) * LogExtent.CELL_COUNT + cellCount;
+  }
+
+  boolean isRetained() {
+    return !isOpen && cellCount > 0;
+  }
+
+  RetainedLog toRetainedLog() {
+    return new RetainedLog(extent, startOffset, batchCellCounts.toIntArray());
   }
 
   Snapshot createSnapshot() {

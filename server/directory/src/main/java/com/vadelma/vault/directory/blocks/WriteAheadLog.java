@@ -69,12 +69,14 @@ public final class WriteAheadLog {
 
   public List<RetainedLog> listRetainedLogs() {
     return listInLogOrder().stream()
-        .filter(segment -> !segment.isOpen && segment.cellCount > 0)
-        .map(
-            segment ->
-                new RetainedLog(
-                    segment.extent, segment.startOffset, segment.batchCellCounts.toIntArray()))
+        .filter(LogSegment::isRetained)
+        .map(LogSegment::toRetainedLog)
         .toList();
+  }
+
+  public @Nullable RetainedLog findRetainedLog(long counter) {
+    LogSegment segment = segmentByCounter.get(counter);
+    return segment != null && segment.isRetained() ? segment.toRetainedLog() : null;
   }
 
   private List<LogSegment> listInLogOrder() {

@@ -6,6 +6,7 @@ import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.commands.LoggedWrite;
+import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.records.SavedResult;
 import java.nio.BufferUnderflowException;
@@ -44,6 +45,7 @@ public final class LogEntryCodec {
   private static final int FINISH = 10;
   private static final int START_REFRESH = 11;
   private static final int CONFIRM_BACKUP = 12;
+  private static final int SET_DAMAGE = 13;
   private static final int ADVANCE_HANDOVER = 32;
   private static final int ACTIVATE_SHARD = 33;
   private static final int IMPORT_RESULT = 34;
@@ -119,11 +121,14 @@ public final class LogEntryCodec {
           case Command.Plan plan -> plan.seed().length + plan.padSeeds().length;
           case Command.OpenLog open -> computeMaxBytes(open.layouts());
           case Command.Finish finish ->
-              MAX_NAME_BYTES * finish.names().size() + computeMaxBytes(finish.layouts());
+              MAX_NAME_BYTES * finish.names().size()
+                  + computeMaxBytes(finish.layouts())
+                  + DamageCodec.computeMaxBytes(finish.damage());
           case Command.Create _,
               Command.CloseLog _,
               Command.AbortUpload _,
               Command.RetryJob _,
+              Command.SetDamage _,
               Command.StartRefresh _,
               Command.ConfirmBackup _,
               Command.SplitCommand _ ->
@@ -173,6 +178,12 @@ public final class LogEntryCodec {
         output.writeList(finish.names(), output::writeName);
         output.writeList(finish.layouts(), output::writeLayout);
         output.writeFixedLong(finish.checksum());
+        DamageCodec.writeJobDamage(output, finish.damage());
+      }
+      case Command.SetDamage damage -> {
+        output.writeByte(SET_DAMAGE);
+        DamageCodec.writeSlot(output, damage.slot());
+        output.writeByte(damage.state().ordinal());
       }
       case Command.Create create -> {
         output.writeByte(CREATE);
@@ -278,7 +289,11 @@ public final class LogEntryCodec {
               input.readNumber(),
               input.readList(input::readName),
               input.readList(input::readLayout),
-              input.readFixedLong());
+              input.readFixedLong(),
+              DamageCodec.readJobDamage(input));
+      case SET_DAMAGE ->
+          new Command.SetDamage(
+              DamageCodec.readSlot(input), DamagedSlot.State.values()[input.readByte()]);
       case CREATE ->
           new Command.Create(input.readInt(), input.readInt(), input.readDouble(), input.readInt());
       case OPEN_LOG ->

@@ -4,6 +4,9 @@ import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.JobDamage;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.records.SavedResult;
@@ -84,9 +87,22 @@ public sealed interface Command {
    * Installs the outputs of the oldest job. It is rejected for another job or outdated names.
    *
    * @param checksum that of the leader's plan; a replica with another one halts
+   * @param damage each slot that it adds must have had its {@link SetDamage}, which keeps the slot
    */
-  record Finish(long jobId, List<ExtentName> names, List<Layout> layouts, long checksum)
-      implements Command {}
+  record Finish(
+      long jobId, List<ExtentName> names, List<Layout> layouts, long checksum, JobDamage damage)
+      implements Command {
+    /** Finishes a job of a shard without damaged slots. */
+    public Finish(long jobId, List<ExtentName> names, List<Layout> layouts, long checksum) {
+      this(jobId, names, layouts, checksum, JobDamage.EMPTY);
+    }
+  }
+
+  /**
+   * Records the state of a bad slot, whether or not it is real. A slot that is new must be {@code
+   * MISSING}, and is rejected at the limits of {@link DamageTable}.
+   */
+  record SetDamage(SlotId slot, DamagedSlot.State state) implements Command {}
 
   /**
    * Closes all log extents, and starts to replace them and every array. A running refresh starts

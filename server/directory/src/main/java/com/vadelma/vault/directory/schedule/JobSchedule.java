@@ -1,5 +1,7 @@
 package com.vadelma.vault.directory.schedule;
 
+import static com.vadelma.vault.directory.blocks.Addresses.NONE;
+
 import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.blocks.ArrayTable;
@@ -110,6 +112,23 @@ public final class JobSchedule {
 
   public List<PlannedJob> listJobs() {
     return jobs.stream().map(Job::plan).toList();
+  }
+
+  public @Nullable PlannedJob findJob(long jobId) {
+    int index = findJobIndex(jobId);
+    return index == NONE ? null : jobs.get(index).plan();
+  }
+
+  /** Returns the arrays that an unfinished job writes. */
+  public List<SlotArray> listOutputArrays(long jobId) {
+    return Arrays.stream(jobs.get(findJobIndex(jobId)).outputHandles())
+        .mapToObj(arrays::getArray)
+        .toList();
+  }
+
+  private int findJobIndex(long jobId) {
+    long oldestJobId = nextJobId - jobs.size();
+    return jobId >= oldestJobId && jobId < nextJobId ? (int) (jobId - oldestJobId) : NONE;
   }
 
   public @Nullable PlannedJob findOldestJob() {
@@ -239,11 +258,10 @@ public final class JobSchedule {
 
   /** Replaces the names of an unfinished job. Returns null if there is no such job. */
   public @Nullable PlannedJob renameJob(long jobId, UnaryOperator<ExtentName> rename) {
-    long oldestJobId = nextJobId - jobs.size();
-    if (jobId < oldestJobId || jobId >= nextJobId) {
+    int index = findJobIndex(jobId);
+    if (index == NONE) {
       return null;
     }
-    int index = (int) (jobId - oldestJobId);
     jobs.set(index, jobs.get(index).replaceNames(rename));
     return jobs.get(index).plan();
   }

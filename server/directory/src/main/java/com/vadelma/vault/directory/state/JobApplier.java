@@ -1,10 +1,12 @@
 package com.vadelma.vault.directory.state;
 
 import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.blocks.SlotArray;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.schedule.JobSchedule;
 import com.vadelma.vault.directory.schedule.PlannedJob;
+import java.util.List;
 
 /** Applies the commands that plan, retry and finish jobs. */
 final class JobApplier {
@@ -52,7 +54,8 @@ final class JobApplier {
     if (job == null
         || job.id() != finish.jobId()
         || !job.listNames().equals(finish.names())
-        || finish.layouts().size() != job.outputs().size()) {
+        || finish.layouts().size() != job.outputs().size()
+        || !DamageApplier.isValid(tables, job, finish.damage())) {
       return CommandResult.REJECTED;
     }
     if (job.checksum() != finish.checksum()) {
@@ -63,7 +66,11 @@ final class JobApplier {
               + " differs from the leader's; stop this gateway, and start it with an empty data"
               + " directory");
     }
+    List<SlotArray> outputs = tables.jobs.listOutputArrays(job.id());
     long windowStart = tables.jobs.finishOldestJob(finish.layouts());
+    DamageApplier.updateReferences(tables, outputs, finish.damage());
+    tables.damage.dropReturnedSlots(
+        windowStart, tables.sizes.getEvictionPeriod(), tables.jobs.isRefreshing());
     tables.window.advanceStart(windowStart, tables.listener::onBlockUnpinned);
     tables.releaseExtents();
     return CommandResult.APPLIED;

@@ -61,6 +61,9 @@ final class RoundApplier {
           selectSlots(stepIndex, shareIndex, isMiss ? getShareAddress(block, shareIndex) : NONE);
         }
       }
+      if (isMiss) {
+        tables.damage.moveReferencesToStep(block, step);
+      }
       if (block != NONE) {
         blocks.assignStep(block, step);
         tables.jobs.addToStash(random.drawBucket(), step, block);

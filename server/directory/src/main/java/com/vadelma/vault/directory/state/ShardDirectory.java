@@ -14,6 +14,10 @@ import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.commands.LogEntry;
+import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.MissingSlotReference;
+import com.vadelma.vault.directory.damage.RankReference;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.RetainedLog;
@@ -173,6 +177,7 @@ public final class ShardDirectory {
       case Command.OpenLog open -> applyOpenLog(open);
       case Command.CloseLog(ExtentName extent) -> toResult(applyCloseLog(extent));
       case Command.AbortUpload(long version) -> toResult(createWriteApplier().abortUpload(version));
+      case Command.SetDamage damage -> toResult(DamageApplier.applySetDamage(tables, damage));
       case Command.StartRefresh _ -> toResult(applyStartRefresh());
       case Command.ConfirmBackup _ -> CommandResult.APPLIED;
       case Command.AdvanceHandover(Handover handover, Handover.State state) ->
@@ -239,6 +244,7 @@ public final class ShardDirectory {
     }
     tables.jobs.startRefresh();
     tables.log.startRefresh();
+    tables.damage.startRefresh();
     tables.releaseExtents();
     return true;
   }
@@ -486,6 +492,46 @@ public final class ShardDirectory {
 
   public long getOverflowCount() {
     return tables.sizes.getOverflowCount();
+  }
+
+  /** Returns the identity of a slot of a current or retired array. */
+  public SlotId getSlotId(int address) {
+    return SlotId.forArray(getArray(Addresses.getHandle(address)), Addresses.getRank(address));
+  }
+
+  /** Returns the current or retired array whose name has {@code counter}. */
+  public @Nullable StoredArray findArray(long counter) {
+    return tables.arrays.findStoredArray(counter);
+  }
+
+  /** Returns the closed log extent whose name has {@code counter}. */
+  public @Nullable RetainedLog findRetainedLog(long counter) {
+    return tables.log.findRetainedLog(counter);
+  }
+
+  /** Returns the damaged slots in ascending order, without regard to which are real. */
+  public List<DamagedSlot> listDamagedSlots() {
+    return tables.damage.listSlots();
+  }
+
+  /** Returns the length of {@link #listDamagedSlots}. */
+  public int getDamagedSlotCount() {
+    return tables.damage.getSlotCount();
+  }
+
+  /** Returns the blocks whose four stored shares lack a slot. Providers must not learn this. */
+  public int getIncompleteBlockCount() {
+    return tables.damage.getIncompleteBlockCount();
+  }
+
+  /** Returns what the XOR of the real slots of {@code step}, a step of the window, lacks. */
+  public List<MissingSlotReference> listStepReferences(long step) {
+    return tables.damage.listStepReferences(step);
+  }
+
+  /** Returns what the blocks lack whose closing shares an unfinished job carries. */
+  public List<RankReference> listCarriedReferences(long jobId) {
+    return DamageApplier.listCarriedReferences(tables, jobId);
   }
 
   Tables getTables() {

@@ -1,12 +1,18 @@
 package com.vadelma.vault.directory.state;
 
 import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.blocks.ArrayTable;
 import com.vadelma.vault.directory.blocks.BlockTable;
 import com.vadelma.vault.directory.blocks.Window;
 import com.vadelma.vault.directory.blocks.WriteAheadLog;
 import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.damage.DamageTable;
+import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.ExtentRegistry;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.records.IdempotencyTable;
 import com.vadelma.vault.directory.records.RecordTable;
 import com.vadelma.vault.directory.schedule.JobSchedule;
@@ -31,6 +37,7 @@ final class Tables {
   final WriteAheadLog log = new WriteAheadLog(blocks);
   final RecordTable records = new RecordTable(blocks);
   final IdempotencyTable savedResults = new IdempotencyTable();
+  final DamageTable damage = new DamageTable();
   final JobSchedule jobs;
   final SeedStream random = new SeedStream();
   DirectoryListener listener = DirectoryListener.NONE;
@@ -46,18 +53,37 @@ final class Tables {
   void releaseExtents() {
     arrays.releaseArrays(
         window.getStart(),
-        _ -> false,
+        name -> damage.isKept(name.counter()),
         array -> {
-          names.releaseName(array.name());
+          releaseName(array.name());
           listener.onArrayReleased(array);
         });
     log.releaseExtents(
         window.getRetainedOffset(log.getMinRetainedOffset()),
-        _ -> false,
+        name -> damage.isKept(name.counter()),
         extent -> {
-          names.releaseName(extent.name());
+          releaseName(extent.name());
           listener.onLogExtentReleased(extent);
         });
+  }
+
+  private void releaseName(ExtentName name) {
+    names.releaseName(name);
+    damage.removeExtent(name.counter());
+  }
+
+  /** Returns whether {@code slot} is in a current or retired array, or in a retained log extent. */
+  boolean isStored(SlotId slot) {
+    StoredArray array = arrays.findStoredArray(slot.counter());
+    if (array != null) {
+      return slot.provider() == array.provider()
+          && slot.rank() >= 0
+          && slot.rank() < array.slotCount();
+    }
+    return log.findRetainedLog(slot.counter()) != null
+        && Addresses.isProvider(slot.provider())
+        && slot.rank() >= 0
+        && slot.rank() < LogExtent.CELL_COUNT;
   }
 
   Snapshot createSnapshot() {
@@ -72,7 +98,8 @@ final class Tables {
             window.createSnapshot(),
             log.createSnapshot(),
             arrays.createSnapshot(),
-            jobs.createSnapshot()));
+            jobs.createSnapshot(),
+            damage.createSnapshot()));
   }
 
   private void writeCreation(DataOutputStream output) throws IOException {
@@ -97,6 +124,7 @@ final class Tables {
     tables.arrays.readSnapshot(input);
     tables.arrays.restoreAddresses(tables.blocks);
     tables.jobs.readSnapshot(input);
+    tables.damage.readSnapshot(input);
     return tables;
   }
 }

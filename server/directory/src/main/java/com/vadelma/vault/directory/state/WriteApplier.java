@@ -164,6 +164,7 @@ final class WriteApplier {
   private void removeBlocks(int[] chain) {
     tables.blocks.removeChain(chain, tables.arrays);
     for (int block : chain) {
+      tables.damage.removeBlock(block);
       tables.listener.onBlockRemoved(block);
     }
   }
