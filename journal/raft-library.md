@@ -65,6 +65,7 @@ that touch elections, the log or its storage. `RatisSafetyTest` failed on the fi
 | Not fixed upstream: no directory is synced after a segment is created, renamed or deleted, nor a segment after its truncation. | `LogDirectorySync`, from the callback before each fsync. It costs one `stat` per fsync. The directory's mtime was rejected as too coarse. |
 | RATIS-2906: after a truncation an append can complete before its fsync. | Covered already: success requires the flush index. |
 | RATIS-2717: an entry within a few bytes of the limit cannot be read back. | Covered already: our limit is 1,024 bytes lower. |
+| RATIS-2834: a transfer that fails before its timeout is scheduled stays pending, and the leader rejects every proposal. The cause is a request to the target that has already failed, or a target without an appender. | `PendingTransfer` clears it by reflection after every reply. A transport that never throws would cover only the first cause, and reopening the member would cost an election. `FailedTransferTest` failed before. |
 | RATIS-2719: the deadlock below. | Covered already. |
 | RATIS-2646, 2843: a leader steps down late; a cache of followers never hits. | Nothing. Every answer waits for a commit, and the cache is rebuilt on each use. |
 | RATIS-2647, 2661, 2795, 2845, 2846, 2872, 2902: asynchronous flush, bootstrap configuration, reads, leases, snapshot installation. | Not used. |

@@ -423,7 +423,9 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
         deadline,
         () -> {
           try {
-            return server.transferLeadershipAsync(request);
+            return server
+                .transferLeadershipAsync(request)
+                .whenComplete((_, _) -> PendingTransfer.clearTransfer(division));
           } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
           }
