@@ -320,6 +320,8 @@ paths:
                 properties:
                   health: {type: string}
                   redundancy_complete: {type: boolean}
+                  survives_zone_loss: {type: boolean}
+                  zones: {type: array, items: {type: object}}
                   problems: {type: array, items: {type: string}}
                   gateways: {type: array, items: {type: object}}
                   shards: {type: array, items: {type: object}}

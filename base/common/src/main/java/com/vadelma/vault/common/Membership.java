@@ -1,28 +1,43 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a cluster.
  *
  * @param version increases with each change
  * @param nonVotingGateways the names of the drained gateways, which count towards no majority
+ * @param learnerGateways the names of the gateways that may hold replicas, but do not vote on the
+ *     cluster's documents, because their zone has enough votes or they are draining
  */
 public record Membership(
     long version,
     List<GatewayMember> gateways,
     List<StorageMember> nodes,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> nonVotingGateways) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> nonVotingGateways,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> learnerGateways) {
   public static final int PROVIDER_COUNT = 4;
 
-  /** The JSON omits an empty {@code nonVotingGateways}. */
+  /** The JSON omits {@code nonVotingGateways} and {@code learnerGateways} if they are empty. */
   public Membership {
     nonVotingGateways = Objects.requireNonNullElse(nonVotingGateways, List.of());
+    learnerGateways = Objects.requireNonNullElse(learnerGateways, List.of());
+  }
+
+  /** Creates a membership without learners. */
+  public Membership(
+      long version,
+      List<GatewayMember> gateways,
+      List<StorageMember> nodes,
+      List<String> nonVotingGateways) {
+    this(version, gateways, nodes, nonVotingGateways, List.of());
   }
 
   /** Creates a membership in which all {@code gateways} vote. */
@@ -31,12 +46,26 @@ public record Membership(
   }
 
   public boolean isVoter(String gatewayName) {
+    return isUndrained(gatewayName) && !learnerGateways.contains(gatewayName);
+  }
+
+  public boolean isUndrained(String gatewayName) {
     return hasGateway(gatewayName) && !nonVotingGateways.contains(gatewayName);
   }
 
-  /** Returns the names of the gateways that count towards a majority. */
+  /** Returns the names of the gateways that count towards a majority for the documents. */
   public List<String> listVoterNames() {
+    return listUndrainedNames().stream().filter(name -> !learnerGateways.contains(name)).toList();
+  }
+
+  /** Returns the names of the voters and the learners. Only they can hold needed log entries. */
+  public List<String> listUndrainedNames() {
     return listGatewayNames().stream().filter(name -> !nonVotingGateways.contains(name)).toList();
+  }
+
+  @JsonIgnore
+  public ZoneLayout getZoneLayout() {
+    return new ZoneLayout(gateways);
   }
 
   public Optional<GatewayMember> findGateway(String name) {
@@ -100,9 +129,22 @@ public record Membership(
    * @param forwardPort requests forwarded by other gateways
    * @param raftPort directory replication
    * @param draining whether its shard replicas are being moved to other gateways
+   * @param zone its failure domain; see {@link ZoneLayout}
    */
   public record GatewayMember(
-      String name, String host, int httpPort, int forwardPort, int raftPort, boolean draining) {}
+      String name,
+      String host,
+      int httpPort,
+      int forwardPort,
+      int raftPort,
+      boolean draining,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
+    /** Creates a gateway without a zone. */
+    public GatewayMember(
+        String name, String host, int httpPort, int forwardPort, int raftPort, boolean draining) {
+      this(name, host, httpPort, forwardPort, raftPort, draining, null);
+    }
+  }
 
   /**
    * A storage node of a provider.

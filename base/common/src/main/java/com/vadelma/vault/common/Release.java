@@ -25,6 +25,10 @@ public final class Release {
   /** The releases that lack the formats and requests of 0.4.0. */
   public static final Set<String> VERSIONS_BEFORE_0_4 = Set.of(FIRST_VERSION, "0.2.0", "0.3.0");
 
+  /** The releases that ignore zones and learners, and so would count other majorities. */
+  public static final Set<String> VERSIONS_BEFORE_0_5 =
+      Set.of(FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0");
+
   public static final String FILE_NAME = "VERSION";
 
   private static final Pattern VERSION_PATTERN = Pattern.compile("[0-9]{1,6}(\\.[0-9]{1,6}){2}");

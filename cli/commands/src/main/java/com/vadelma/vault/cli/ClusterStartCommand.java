@@ -33,6 +33,13 @@ final class ClusterStartCommand implements Callable<Integer> {
   private @Nullable Integer gatewayCount;
 
   @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description =
+          "Assign the gateways to the zones z0, z1 and so on in turn (default: no zones).")
+  private @Nullable Integer zoneCount;
+
+  @Option(
       names = "--nodes-per-provider",
       paramLabel = "N",
       description =
@@ -100,6 +107,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     LocalClusterOptions options =
         new LocalClusterOptions()
             .setGatewayCount(gatewayCount)
+            .setZoneCount(zoneCount)
             .setNodesPerProvider(nodesPerProvider)
             .setCacheMib(cacheMib)
             .setBasePort(basePort)

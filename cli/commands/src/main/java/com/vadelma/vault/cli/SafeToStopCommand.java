@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "safe-to-stop",
     description = {
-      "Check that one node or provider machine can stop now without refused requests.",
+      "Check that one node, zone or provider machine can stop now without refused requests.",
       "Exit code: 0 if it can, 7 if not."
     })
 final class SafeToStopCommand implements Callable<Integer> {
@@ -20,7 +20,8 @@ final class SafeToStopCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "NAME",
-      description = "A gateway, a storage node, or the machine of storage nodes.")
+      description =
+          "A gateway, a zone of gateways, a storage node, or the machine of storage nodes.")
   private String name = "";
 
   @Override

@@ -5,6 +5,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ZoneReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,13 @@ final class StatusFormat {
 
   static String formatReport(ClusterReport report) {
     var lines = new ArrayList<String>();
+    if (!report.zones().isEmpty()) {
+      lines.add(
+          formatTable(
+              List.of("ZONE", "GATEWAYS UP", "LOSS SURVIVED", "GATEWAYS"),
+              report.zones(),
+              zone -> listZoneCells(zone, report)));
+    }
     lines.add(
         formatTable(
             List.of("GATEWAY", "STATE", "REPLICAS", "LEADS", "CERTIFICATE EXPIRES", "VERSION"),
@@ -50,6 +58,12 @@ final class StatusFormat {
         report.erasedBefore() == null
             ? "The time up to which deleted records are erased is not known yet."
             : "Records deleted before " + report.erasedBefore() + " have left all providers.");
+    if (!report.zones().isEmpty()) {
+      lines.add(
+          report.survivesZoneLoss()
+              ? "The cluster survives the loss of any one zone."
+              : "The cluster would not survive the loss of a zone that is marked \"no\".");
+    }
     report.splitSteps().forEach(step -> lines.add("Splitting: " + step));
     report.warnings().forEach(warning -> lines.add("Warning: " + warning));
     report.problems().forEach(problem -> lines.add("Problem: " + problem));
@@ -59,6 +73,18 @@ final class StatusFormat {
                 formatConstant(report.health()),
                 report.redundancyComplete() ? "complete" : "incomplete"));
     return String.join("\n", lines);
+  }
+
+  private static List<Object> listZoneCells(ZoneReport zone, ClusterReport report) {
+    long reachableCount =
+        report.gateways().stream()
+            .filter(gateway -> gateway.reachable() && zone.gateways().contains(gateway.name()))
+            .count();
+    return List.of(
+        zone.name(),
+        reachableCount + "/" + zone.gateways().size(),
+        zone.survivesLoss() ? "yes" : "no",
+        String.join(",", zone.gateways()));
   }
 
   private static List<Object> listGatewayCells(GatewayReport gateway) {

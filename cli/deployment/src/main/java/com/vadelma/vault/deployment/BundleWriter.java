@@ -168,7 +168,8 @@ final class BundleWriter {
         config.requestLog(),
         bundle,
         node.host(),
-        node.port());
+        node.port(),
+        null);
   }
 
   private ClusterFile.Node writeGatewayBundle(Topology.Gateway gateway) throws IOException {
@@ -212,7 +213,8 @@ final class BundleWriter {
         null,
         bundle,
         gateway.host(),
-        gateway.port());
+        gateway.port(),
+        gateway.zone());
   }
 
   /** Writes {@code committed} into {@code bundle}, unless that has the same or a later version. */

@@ -18,6 +18,7 @@ public record ClusterFile(List<String> gatewayUrls, Path caFile, Path tokenFile,
    * @param provider null for a gateway
    * @param pidFile exists only in a local cluster
    * @param port the client API of a gateway, or the port of a provider node
+   * @param zone that of a gateway, if it has one
    */
   public record Node(
       String name,
@@ -28,7 +29,8 @@ public record ClusterFile(List<String> gatewayUrls, Path caFile, Path tokenFile,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path requestLog,
       Path bundleDirectory,
       String host,
-      int port) {
+      int port,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
     public boolean hasGatewayRole() {
       return provider == null;
     }
@@ -59,7 +61,8 @@ public record ClusterFile(List<String> gatewayUrls, Path caFile, Path tokenFile,
                         node.requestLog() == null ? null : relocator.apply(node.requestLog()),
                         relocator.apply(node.bundleDirectory()),
                         node.host(),
-                        node.port()))
+                        node.port(),
+                        node.zone()))
             .toList());
   }
 }

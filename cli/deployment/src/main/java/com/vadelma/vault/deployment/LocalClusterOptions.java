@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalClusterOptions {
   @Nullable Integer gatewayCount;
+  @Nullable Integer zoneCount;
   @Nullable Integer nodesPerProvider;
   @Nullable Integer shardCount;
   @Nullable Integer replicaCount;
@@ -38,6 +39,12 @@ public final class LocalClusterOptions {
   /** Default 3. Gateways are named g0, g1 and so on. */
   public LocalClusterOptions setGatewayCount(@Nullable Integer count) {
     gatewayCount = count;
+    return this;
+  }
+
+  /** Default none. Gateway gN is in zone zM, where M is N modulo {@code count}. */
+  public LocalClusterOptions setZoneCount(@Nullable Integer count) {
+    zoneCount = count;
     return this;
   }
 

@@ -36,6 +36,7 @@ public final class LocalTopology {
         List.of("localhost"),
         "../../data/" + name,
         "../../audit/" + name,
+        null,
         null);
   }
 
@@ -61,7 +62,12 @@ public final class LocalTopology {
 
   static Topology createTopology(LocalClusterOptions options) throws IOException {
     int gatewayCount = checkCount("--gateways", options.gatewayCount);
-
+    Integer zoneCount = options.zoneCount;
+    if (zoneCount != null && (zoneCount < MIN_COUNT || zoneCount > gatewayCount)) {
+      throw new ConfigException(
+          "--zones is %d; give a value from %d, with which no zone holds a majority, to the %d of --gateways"
+              .formatted(zoneCount, MIN_COUNT, gatewayCount));
+    }
     int nodesPerProvider =
         checkCount(
             "--nodes-per-provider",
@@ -70,7 +76,8 @@ public final class LocalTopology {
     int basePort = options.basePort == null ? FreePorts.findRange(portCount) : options.basePort;
     var gateways = new ArrayList<Topology.Gateway>();
     for (int index = 0; index < gatewayCount; index++) {
-      gateways.add(createGateway("g" + index, basePort + index, gatewayCount));
+      String zone = zoneCount == null ? null : "z" + index % zoneCount;
+      gateways.add(createGateway("g" + index, basePort + index, gatewayCount).withZone(zone));
     }
     var nodes = new ArrayList<Topology.Node>();
     int nextPort = basePort + PORTS_PER_GATEWAY * gatewayCount;
@@ -92,6 +99,12 @@ public final class LocalTopology {
   static Topology updateTopology(Topology topology, LocalClusterOptions options) {
 
     checkUnchanged("--gateways", options.gatewayCount, topology.gateways().size());
+    int zoneCount = topology.toZoneLayout().groupGatewaysByZone().size();
+    if (options.zoneCount != null && options.zoneCount != zoneCount) {
+      throw new ConfigException(
+          "--zones is %d, but the existing cluster has %d; omit the option, set each gateway's zone in topology.toml and run 'vadelma membership apply'"
+              .formatted(options.zoneCount, zoneCount));
+    }
     List<Integer> nativeProviders =
         topology.nodes().stream()
             .filter(node -> node.postgresql() == null)

@@ -15,6 +15,7 @@ import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.common.ZoneLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,7 +54,8 @@ public record Topology(
       @Nullable List<String> aliases,
       @Nullable String dataDirectory,
       @Nullable String auditDirectory,
-      @Nullable Boolean draining) {
+      @Nullable Boolean draining,
+      @Nullable String zone) {
     int resolveForwardPort() {
       return Objects.requireNonNullElse(forwardPort, port + 1);
     }
@@ -64,7 +66,29 @@ public record Topology(
 
     GatewayMember toMember() {
       return new GatewayMember(
-          name, host, port, resolveForwardPort(), resolveRaftPort(), Boolean.TRUE.equals(draining));
+          name,
+          host,
+          port,
+          resolveForwardPort(),
+          resolveRaftPort(),
+          Boolean.TRUE.equals(draining),
+          zone);
+    }
+
+    /** Returns this gateway in {@code newZone}. */
+    public Gateway withZone(@Nullable String newZone) {
+      return new Gateway(
+          name,
+          host,
+          port,
+          forwardPort,
+          raftPort,
+          listen,
+          aliases,
+          dataDirectory,
+          auditDirectory,
+          draining,
+          newZone);
     }
 
     public String formatUrl() {
@@ -137,10 +161,19 @@ public record Topology(
 
   /** Returns the members at version 1. A node's id is its index in {@code nodeNames} plus one. */
   Membership toMembership(List<String> nodeNames) {
+    ZoneLayout zones = toZoneLayout();
+    List<String> names = gateways.stream().map(Gateway::name).toList();
+    List<String> voters = zones.hasZones() ? zones.selectVoters(List.of()) : names;
     return new Membership(
         1,
-        gateways.stream().map(Gateway::toMember).toList(),
-        nodes.stream().map(node -> node.toMember(nodeNames.indexOf(node.name()) + 1)).toList());
+        zones.gateways(),
+        nodes.stream().map(node -> node.toMember(nodeNames.indexOf(node.name()) + 1)).toList(),
+        List.of(),
+        names.stream().filter(name -> !voters.contains(name)).toList());
+  }
+
+  ZoneLayout toZoneLayout() {
+    return new ZoneLayout(gateways.stream().map(Gateway::toMember).toList());
   }
 
   int resolveShardCount() {

@@ -4,6 +4,7 @@ import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.ZoneLayout;
 import com.vadelma.vault.deployment.TableRanges.Member;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ final class TopologyValidator {
     checkRange("cache_mib", Objects.requireNonNullElse(topology.cacheMib(), 0), 0, 1 << 20);
     checkRange("certificate_days", topology.resolveCertificateDays(), 1, 3650);
     gateways.forEach(gateway -> checkGateway(gateway.tableKey() + ".", gateway.value()));
+    checkZones(replicaCount);
     nodes.forEach(node -> checkNode(node.tableKey() + ".", node.value()));
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       checkProvider(provider);
@@ -75,6 +77,27 @@ final class TopologyValidator {
     checkPort(prefix + "raft_port", gateway.host(), gateway.resolveRaftPort());
     Objects.requireNonNullElse(gateway.aliases(), List.<String>of())
         .forEach(alias -> checkHost(prefix + "aliases", alias));
+  }
+
+  private void checkZones(int replicaCount) {
+    ZoneLayout zones = topology.toZoneLayout();
+    boolean hasAnyZone = !zones.groupGatewaysByZone().isEmpty();
+    for (Member<Topology.Gateway> gateway : gateways) {
+      String key = gateway.tableKey() + ".zone";
+      String zone = gateway.value().zone();
+      if (zone == null) {
+        checkCondition(
+            !hasAnyZone || Boolean.TRUE.equals(gateway.value().draining()),
+            key,
+            "is missing; give every gateway a zone, or none");
+      } else {
+        checkCondition(
+            NodeIdentity.NAME_PATTERN.matcher(zone).matches(),
+            key,
+            "use 1 to 63 lowercase letters, digits and hyphens, starting with a letter or digit");
+      }
+    }
+    zones.findShortage(replicaCount).ifPresent(fix -> checkCondition(false, "gateways", fix));
   }
 
   private void checkNode(String prefix, Topology.Node node) {

@@ -64,6 +64,24 @@ class LocalClusterTest {
   }
 
   @Test
+  void gatewaysAreAssignedToZonesInTurnOnlyAtCreation() throws IOException {
+    var options = new LocalClusterOptions().setNodesPerProvider(3).setGatewayCount(4);
+    Path zoned = directory.resolve("zoned");
+    assertThatThrownBy(() -> LocalCluster.open(zoned, options.setZoneCount(2)))
+        .hasMessageContaining("--zones is 2; give a value from 3");
+
+    LocalCluster cluster = LocalCluster.open(zoned, options.setZoneCount(3));
+
+    assertThat(cluster.getGatewayNames())
+        .extracting(name -> cluster.getNode(name).zone())
+        .containsExactly("z0", "z1", "z2", "z0");
+    assertThat(cluster.getDeployment().readState().membership().learnerGateways())
+        .containsExactly("g3");
+    assertThatThrownBy(() -> LocalCluster.open(original, new LocalClusterOptions().setZoneCount(3)))
+        .hasMessageContaining("membership apply");
+  }
+
+  @Test
   void reopeningRefusesAnotherPostgresqlProvider() throws IOException {
     Path file =
         Files.writeString(

@@ -84,6 +84,8 @@ class TopologyTest {
           host = "g1.vault.example"|host = "https://g1"|gateways[1].host|without a scheme
           name = "g1"|name = "../g1"|gateways[1].name|lowercase letters
           name = "g1"|name = "g0"|gateways[1].name|taken by gateways[0].name
+          '#zone = "north"'|zone = "north"|gateways[1].zone|give every gateway a zone, or none
+          '#zone = "north"'|zone = "North"|gateways[0].zone|lowercase letters
           provider = 3|provider = 4|nodes[21].provider|from 0 to 3
           '#replicas = 3'|replicas = 5|gateways|list at least 5
           '#cache_mib = 1024'|cache_mb = 1|cache_mb|use one of [cache_mib,
@@ -118,6 +120,19 @@ class TopologyTest {
     assertThatThrownBy(() -> readTopology(text))
         .isInstanceOf(ConfigException.class)
         .hasMessageContainingAll("topology.toml: key 'nodes", "provider 3 has 2 nodes");
+  }
+
+  @Test
+  void zonesThatWouldGiveOneAMajorityAreRefused() throws IOException {
+    String text =
+        Files.readString(EXAMPLE_FILE).replaceAll("name = .(g[0-2]).", "$0\nzone = 'of-$1'");
+    Topology topology = readTopology(text);
+    assertThat(topology.gateways().getLast().zone()).isEqualTo("of-g2");
+    assertThat(readTopology(topology.toToml())).isEqualTo(topology);
+
+    assertThatThrownBy(() -> readTopology(text.replace("of-g2", "of-g1")))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("key 'gateways'", "[of-g0, of-g1] have room for only 2");
   }
 
   @Test

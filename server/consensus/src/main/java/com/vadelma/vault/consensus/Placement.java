@@ -11,12 +11,14 @@ import java.util.List;
  *
  * <p>The gateways beyond the number of shards are <em>standbys</em>. Each shard gets one as a
  * member, so that the loss of its leader does not give another gateway two shards to lead.
+ *
+ * <p>If the gateways have zones, {@link ZonePlacement} chooses the followers.
  */
 public final class Placement {
   /**
    * A standby hosts at most this multiple of the replicas that the other gateways are sized for.
    */
-  private static final int MAX_STANDBY_LOAD = 2;
+  static final int MAX_STANDBY_LOAD = 2;
 
   private Placement() {}
 
@@ -26,8 +28,11 @@ public final class Placement {
    */
   public static List<String> selectMembers(
       Membership membership, int shard, int shardCount, int replicaCount) {
-    List<String> standbys = listStandbys(membership, shardCount);
     List<String> members = new ArrayList<>(listGateways(membership, false));
+    if (membership.getZoneLayout().hasZones() && members.size() >= replicaCount) {
+      return ZonePlacement.selectMembers(membership.gateways(), shard, shardCount, replicaCount);
+    }
+    List<String> standbys = listStandbys(membership, shardCount);
     members.removeAll(standbys);
     Collections.rotate(members, -shard);
     if (shard < standbys.size() * MAX_STANDBY_LOAD * replicaCount) {

@@ -121,9 +121,11 @@ class MembershipExitCodeTest {
     return new ClusterReport(
         ClusterReport.Health.HEALTHY,
         true,
+        false,
         List.of(),
         List.of(),
         null,
+        List.of(),
         List.of(),
         List.of(shard),
         List.of(),

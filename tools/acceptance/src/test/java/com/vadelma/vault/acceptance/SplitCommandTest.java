@@ -78,9 +78,11 @@ class SplitCommandTest {
     return new ClusterReport(
         ClusterReport.Health.HEALTHY,
         true,
+        false,
         List.of(),
         List.of(),
         null,
+        List.of(),
         List.of(gateway),
         List.of(shard),
         List.of(),

@@ -1,5 +1,6 @@
 package com.vadelma.vault.consensus.group;
 
+import com.vadelma.vault.common.ZoneLayout;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ProviderAccess;
@@ -8,7 +9,6 @@ import com.vadelma.vault.consensus.ratis.MemberState;
 import com.vadelma.vault.consensus.ratis.RatisMember;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -145,7 +145,10 @@ final class GroupBalancer {
     if (successor.isPresent()) {
       startTransfer(successor.get());
     } else {
-      List<String> members = planMembers(state.members(), desired, reports);
+      List<String> members =
+          new MemberPlanner(
+                  getZones(), config.replicaCount(), self, peer -> isRunning(reports, peer))
+              .planMembers(state.members(), desired);
       // A leader that is leaving the group changes no members while one of the desired members can
       // take over, because new members may not know its address.
       boolean awaitsSuccessor =
@@ -317,7 +320,8 @@ final class GroupBalancer {
 
   /**
    * Returns the target of the next planned transfer, or else the members that could take over. They
-   * are only standbys if one is ready, since any other member would then lead two shards.
+   * are in other zones if possible, and only standbys if one is ready, since any other member would
+   * then lead two shards.
    */
   private List<String> listSuccessorCandidates(Map<String, PeerReport> reports) {
     List<String> candidates =
@@ -327,12 +331,19 @@ final class GroupBalancer {
             .filter(peer -> !holdDowns.isHeldDown(peer))
             .sorted(compareMembers(reports))
             .toList();
-    List<String> standbys = candidates.stream().filter(config::isStandby).toList();
+    List<String> inOtherZones =
+        candidates.stream().filter(peer -> !getZones().areInSameZone(self, peer)).toList();
+    List<String> preferred = inOtherZones.isEmpty() ? candidates : inOtherZones;
+    List<String> standbys = preferred.stream().filter(config::isStandby).toList();
     boolean hasReadyStandby = standbys.stream().anyMatch(peer -> isReadyFor(peer, MIN_READY_TIME));
     return findPreferredMember(config.getDesiredMembers(shard), reports)
         .filter(candidates::contains)
         .map(List::of)
-        .orElse(hasReadyStandby ? standbys : candidates);
+        .orElse(hasReadyStandby ? standbys : preferred);
+  }
+
+  private ZoneLayout getZones() {
+    return config.membership().get().getZoneLayout();
   }
 
   private Optional<String> findPreferredMember(
@@ -361,23 +372,6 @@ final class GroupBalancer {
     return report != null
         && config.isStandby(peer)
         && report.groups().values().stream().noneMatch(group -> group.role() == Role.LEADER);
-  }
-
-  /** Returns {@code current} with at most one member added and one removed, never this one. */
-  private List<String> planMembers(
-      List<String> current, List<String> desired, Map<String, PeerReport> reports) {
-    List<String> members = new ArrayList<>(current);
-    desired.stream()
-        .filter(peer -> !current.contains(peer) && isRunning(reports, peer))
-        .findFirst()
-        .ifPresent(members::add);
-    if (members.size() > config.replicaCount()) {
-      current.stream()
-          .filter(peer -> !desired.contains(peer) && !peer.equals(self))
-          .min(Comparator.comparing(peer -> isRunning(reports, peer)))
-          .ifPresent(members::remove);
-    }
-    return members;
   }
 
   private boolean isRunning(Map<String, PeerReport> reports, String peer) {

@@ -285,7 +285,7 @@ final class GroupMember {
       Membership membership = config.membership().get();
       Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
       Map<String, MemberState> states = collectStates(reports);
-      Set<String> awaited = new TreeSet<>(membership.listVoterNames());
+      Set<String> awaited = new TreeSet<>(membership.listUndrainedNames());
       awaited.removeAll(states.keySet());
       awaited.addAll(PeerReport.listPeersWithNewerMembership(reports, membership));
       boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
@@ -338,8 +338,8 @@ final class GroupMember {
     Membership membership = config.membership().get();
     Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
     Map<String, MemberState> states = collectStates(reports);
-    // A gateway stops voting only when it could be removed, so it holds no needed entry.
-    Set<String> gateways = Set.copyOf(membership.listVoterNames());
+    // A gateway is drained only when it could be removed, so it holds no needed entry.
+    Set<String> gateways = Set.copyOf(membership.listUndrainedNames());
     Set<String> awaited = VoteThreshold.findAwaitedPeers(config.gatewayName(), states, gateways);
     awaited.addAll(PeerReport.listPeersWithNewerMembership(reports, membership));
     MemberState newest = VoteThreshold.findNewestState(states);
@@ -393,7 +393,7 @@ final class GroupMember {
     Map<String, PeerReport> reports = monitor.getReportsSince(reviewer.getRoundStartNanos());
     if (PeerReport.listPeersWithNewerMembership(reports, membership).isEmpty()) {
       reviewer.reviewStates(
-          config.gatewayName(), collectStates(reports), membership.listVoterNames());
+          config.gatewayName(), collectStates(reports), membership.listUndrainedNames());
     }
   }
 

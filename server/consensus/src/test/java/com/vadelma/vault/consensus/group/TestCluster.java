@@ -97,6 +97,14 @@ final class TestCluster implements AutoCloseable {
     membershipVersion.incrementAndGet();
   }
 
+  /** Gives the nodes, in their order, the zones that the letters of {@code zones} name. */
+  void setZones(String zones) {
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).zone = zones.substring(index, index + 1);
+    }
+    membershipVersion.incrementAndGet();
+  }
+
   void endVote(Node draining) {
     draining.isVoter = false;
     setOnlyDrainingNode(draining);
@@ -230,6 +238,7 @@ final class TestCluster implements AutoCloseable {
     private volatile boolean isInMembership = true;
     private volatile boolean isDraining;
     private volatile boolean isVoter = true;
+    private volatile String zone;
 
     Node(String name) throws Exception {
       this.name = name;
@@ -377,7 +386,8 @@ final class TestCluster implements AutoCloseable {
                           blockedPeers.contains(node)
                               ? closedPort.getLocalPort()
                               : node.advertisedPort,
-                          node.isDraining))
+                          node.isDraining,
+                          node.zone))
               .toList();
       List<String> nonVoters =
           nodes.stream().filter(node -> !node.isVoter).map(node -> node.name).toList();

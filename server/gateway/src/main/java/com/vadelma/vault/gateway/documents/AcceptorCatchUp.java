@@ -21,6 +21,7 @@ final class AcceptorCatchUp implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
+  private final String gatewayName;
   private final List<ReplicatedDocument<?>> documents;
   private final Supplier<GatewayQuorum> quorumSource;
   private final Predicate<String> isReachable;
@@ -35,10 +36,12 @@ final class AcceptorCatchUp implements AutoCloseable {
 
   /** Transfers the documents only once enough gateways pass {@code isReachable}. */
   AcceptorCatchUp(
+      String gatewayName,
       List<ReplicatedDocument<?>> documents,
       Supplier<GatewayQuorum> quorumSource,
       Predicate<String> isReachable,
       Runnable completionListener) {
+    this.gatewayName = gatewayName;
     this.completionListener = completionListener;
     this.documents = documents;
     this.quorumSource = quorumSource;
@@ -99,10 +102,14 @@ final class AcceptorCatchUp implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code answerCount} gateways suffice. The count includes this gateway, whose
-   * own state may be outdated.
+   * Returns whether {@code answerCount} gateways suffice. Unless this gateway is a learner, the
+   * count includes it, although its own state may be outdated.
    */
   private boolean isEnough(GatewayQuorum quorum, long answerCount) {
+    if (quorum.membership().learnerGateways().contains(gatewayName)) {
+      // The answers overlap every majority of these voters, and of those before or after one step.
+      return quorum.isMajority(answerCount);
+    }
     int silentCount = quorum.countVoters() - (int) answerCount;
     // The answers suffice unless the silent gateways and this one form a majority, which could have
     // made a decision that no answer contains.

@@ -163,6 +163,7 @@ public final class ClusterDocuments implements AutoCloseable {
   private AcceptorCatchUp createCatchUp(
       List<ReplicatedDocument<?>> acceptors, Runnable completionListener) {
     return new AcceptorCatchUp(
+        gatewayName,
         acceptors,
         this::getQuorum,
         peer -> pulls.hasPullSince(peer, System.nanoTime() - RECENT_PULL_NANOS),

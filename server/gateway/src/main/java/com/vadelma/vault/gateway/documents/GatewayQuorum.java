@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 
 /** The gateways of one version of the membership, called together. */
 record GatewayQuorum(PeerCaller caller, Membership membership) {
@@ -21,16 +22,30 @@ record GatewayQuorum(PeerCaller caller, Membership membership) {
    * answering heartbeats fails in another way, and is not repeated.
    */
   <Q, R> List<R> callAll(PeerMethod<Q, R> method, Q request, Duration retryTimeout) {
+    return callGateways(
+        membership.listGatewayNames(), membership::isVoter, method, request, retryTimeout);
+  }
+
+  /** Returns the responses of the reachable learners. */
+  <Q, R> List<R> callLearners(PeerMethod<Q, R> method, Q request, Duration retryTimeout) {
+    return callGateways(membership.learnerGateways(), _ -> true, method, request, retryTimeout);
+  }
+
+  private <Q, R> List<R> callGateways(
+      List<String> names,
+      Predicate<String> isCounted,
+      PeerMethod<Q, R> method,
+      Q request,
+      Duration retryTimeout) {
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     List<CompletableFuture<Optional<R>>> calls =
-        membership.gateways().stream()
+        names.stream()
             .map(
-                member ->
-                    callUntil(member.name(), method, request, deadlineNanos)
+                name ->
+                    callUntil(name, method, request, deadlineNanos)
                         .handle(
                             (response, _) ->
-                                Optional.ofNullable(response)
-                                    .filter(_ -> membership.isVoter(member.name()))))
+                                Optional.ofNullable(response).filter(_ -> isCounted.test(name))))
             .toList();
     return calls.stream().flatMap(call -> call.join().stream()).toList();
   }

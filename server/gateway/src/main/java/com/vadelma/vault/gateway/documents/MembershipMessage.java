@@ -8,6 +8,7 @@ import com.vadelma.vault.common.Membership;
  * The encoding of a membership between gateways. Release 0.3.0 counts every entry of {@code
  * gateways} as a voter and ignores unknown keys. So that key has only the voters, and {@code
  * all_gateways} has the whole list if it differs. All releases then count the same majorities.
+ * Learners exist only once all gateways know of them.
  */
 final class MembershipMessage {
   private static final String GATEWAYS_KEY = "gateways";
@@ -21,7 +22,9 @@ final class MembershipMessage {
       tree.set(ALL_GATEWAYS_KEY, tree.get(GATEWAYS_KEY));
       tree.putPOJO(
           GATEWAYS_KEY,
-          membership.gateways().stream().filter(each -> membership.isVoter(each.name())).toList());
+          membership.gateways().stream()
+              .filter(each -> membership.isUndrained(each.name()))
+              .toList());
     }
     return Json.toBytes(tree);
   }

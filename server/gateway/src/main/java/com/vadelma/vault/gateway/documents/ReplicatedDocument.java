@@ -112,8 +112,8 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   }
 
   /**
-   * Returns the committed values of the reachable gateways, oldest first. Unlike {@link #get}, the
-   * last one includes every change that was acknowledged before the call.
+   * Returns the committed values of the reachable voters and learners, oldest first. Unlike {@link
+   * #get}, the last one includes every change that was acknowledged before the call.
    *
    * @throws ProblemException with status 503 if no majority answers
    */
@@ -123,7 +123,10 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     if (!quorum.isMajority(votes.size())) {
       throw new ProblemException(Problem.NO_QUORUM);
     }
-    return votes.stream()
+    Stream<Vote> learnerVotes =
+        quorum.callLearners(promiseMethod, READ_BALLOT, getRetryTimeout()).stream()
+            .flatMap(message -> Stream.ofNullable(replica.resolveVote(message)));
+    return Stream.concat(votes.stream(), learnerVotes)
         .map(vote -> format.decode(vote.committed()))
         .sorted(Comparator.comparingLong(format::getVersion))
         .toList();
@@ -181,10 +184,11 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   }
 
   private <Q, R> List<R> callAcceptors(GatewayQuorum quorum, PeerMethod<Q, R> method, Q request) {
-    return quorum.callAll(
-        method,
-        request,
-        format.mayRunExternalCommands() ? EXTERNAL_COMMANDS_TIMEOUT : Duration.ZERO);
+    return quorum.callAll(method, request, getRetryTimeout());
+  }
+
+  private Duration getRetryTimeout() {
+    return format.mayRunExternalCommands() ? EXTERNAL_COMMANDS_TIMEOUT : Duration.ZERO;
   }
 
   private static long createBallotAbove(long ballot) {

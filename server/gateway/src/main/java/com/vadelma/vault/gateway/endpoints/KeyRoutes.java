@@ -150,7 +150,7 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
     var needs = new GenerationNeeds(keyring.getCurrentGeneration());
     Membership membership = documents.getMembership().get();
     needs.addNeed(keyrings.getFirst().getCurrentGeneration(), "a gateway lacks the current key");
-    if (keyrings.size() < membership.listVoterNames().size()) {
+    if (keyrings.size() < membership.listUndrainedNames().size()) {
       needs.addNeed(generations.getFirst(), "a gateway did not report its keys");
     }
     var ledShards = new HashSet<Integer>();

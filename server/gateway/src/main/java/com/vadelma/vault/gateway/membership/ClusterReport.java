@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code GET /v1/cluster}: the whole cluster as one gateway sees it. Times are ISO
  * 8601.
  *
+ * @param survivesZoneLoss whether the gateways have zones, and any one zone could fail now
  * @param problems why the health is not HEALTHY
  * @param warnings what needs attention soon, such as a certificate that expires
  * @param erasedBefore every record that was deleted or replaced before this time has left all
@@ -20,18 +21,24 @@ import org.jspecify.annotations.Nullable;
 public record ClusterReport(
     Health health,
     boolean redundancyComplete,
+    boolean survivesZoneLoss,
     List<String> problems,
     List<String> warnings,
     @Nullable String erasedBefore,
+    List<ZoneReport> zones,
     List<GatewayReport> gateways,
     List<ShardReport> shards,
     List<ProviderReport> providers,
     List<NodeReport> nodes,
     Membership membership,
     List<String> splitSteps) {
-  /** A gateway of release 0.2.0 reports no {@code splitSteps}. */
+  /**
+   * A gateway of release 0.2.0 reports no {@code splitSteps}, and one before 0.5.0 no {@code
+   * zones}.
+   */
   public ClusterReport {
     splitSteps = Objects.requireNonNullElse(splitSteps, List.of());
+    zones = Objects.requireNonNullElse(zones, List.of());
   }
 
   /** Best first. */
@@ -42,6 +49,13 @@ public record ClusterReport(
     /** Some shard refuses all operations. */
     UNAVAILABLE
   }
+
+  /**
+   * A zone.
+   *
+   * @param survivesLoss whether the documents and its shards would keep a majority without it
+   */
+  public record ZoneReport(String name, List<String> gateways, boolean survivesLoss) {}
 
   /**
    * A gateway.
@@ -138,9 +152,11 @@ public record ClusterReport(
     return new ClusterReport(
         health,
         redundancyComplete,
+        survivesZoneLoss,
         problems,
         warnings,
         erasedBefore,
+        zones,
         gateways,
         shards,
         providers,

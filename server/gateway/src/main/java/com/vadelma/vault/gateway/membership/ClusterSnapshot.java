@@ -13,6 +13,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ZoneReport;
 import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.ShardStatus;
@@ -86,15 +87,19 @@ final class ClusterSnapshot {
         .filter(node -> !node.drained() && nodesWithoutCopy.contains(node.name()))
         .forEach(diagnosis::addMissingCopy);
     shards.forEach(shard -> diagnosis.checkShard(shard, inactiveChildren.contains(shard.shard())));
+    diagnosis.checkZones(membership, shards);
     streamLeaders()
         .filter(leader -> leader.status().writeFaults().backupBlocked())
         .forEach(leader -> diagnosis.addBlockedBackup(leader.shard().shard()));
+    List<ZoneReport> zones = describeZones(new QuorumCheck(membership, gateways, shards));
     return new ClusterReport(
         diagnosis.getHealth(),
         diagnosis.isRedundancyComplete(),
+        membership.getZoneLayout().hasZones() && zones.stream().allMatch(ZoneReport::survivesLoss),
         diagnosis.getProblems(),
         Stream.concat(diagnosis.getWarnings().stream(), addedWarnings.stream()).toList(),
         erasedBefore == null ? null : erasedBefore.toString(),
+        zones,
         gateways,
         shards,
         providers,
@@ -193,17 +198,19 @@ final class ClusterSnapshot {
 
   /**
    * Returns whether {@code shard} is an inactive child whose group has yet to start, and will start
-   * without {@code gatewayName}. A new group waits for every voter, so the drain of a lost voter
-   * cannot wait for that group.
+   * without {@code gatewayName}. A new group waits for every undrained gateway, so the drain of a
+   * lost one cannot wait for that group.
    */
   private boolean willStartWithout(ShardReport shard, String gatewayName) {
-    long silentVoterCount =
-        membership.listVoterNames().stream().filter(name -> !statuses.containsKey(name)).count();
+    long silentCount =
+        membership.listUndrainedNames().stream()
+            .filter(name -> !statuses.containsKey(name))
+            .count();
     return inactiveChildren.contains(shard.shard())
         && shard.leader() == null
         && statuses.keySet().containsAll(shard.members())
-        // A majority of replicas among the silent voters could run the group unobserved.
-        && 2 * silentVoterCount <= replicaCount
+        // A majority of replicas among the silent gateways could run the group unobserved.
+        && 2 * silentCount <= replicaCount
         && statuses.values().stream()
             .allMatch(status -> status.membershipVersion() == membership.version())
         && statuses.values().stream()
@@ -286,11 +293,20 @@ final class ClusterSnapshot {
         status != null,
         member.draining(),
         haveReplicasMoved,
-        haveReplicasMoved && (!membership.isVoter(name) || isSilentInUpgrade),
+        haveReplicasMoved && (!membership.isUndrained(name) || isSilentInUpgrade),
         hostedCount,
         (int) shards.stream().filter(shard -> name.equals(shard.leader())).count(),
         status == null ? null : status.certificateExpiry(),
         status == null ? List.of() : status.listFaults());
+  }
+
+  private List<ZoneReport> describeZones(QuorumCheck check) {
+    return membership.getZoneLayout().groupGatewaysByZone().entrySet().stream()
+        .map(
+            zone ->
+                new ZoneReport(
+                    zone.getKey(), zone.getValue(), check.listObstacles(zone.getValue()).isEmpty()))
+        .toList();
   }
 
   private ProviderReport describeProvider(int provider) {

@@ -5,6 +5,7 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.Release;
+import com.vadelma.vault.common.ZoneLayout;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
@@ -86,6 +87,34 @@ final class Diagnosis {
             .anyMatch(
                 status ->
                     status.admissionProblems() == null || status.admissionProblems().isEmpty());
+  }
+
+  /** Reports each zone whose loss would leave no majority even if all other gateways ran. */
+  void checkZones(Membership membership, List<ShardReport> shards) {
+    ZoneLayout zones = membership.getZoneLayout();
+    if (!zones.hasZones()) {
+      if (!zones.groupGatewaysByZone().isEmpty()) {
+        warnings.add("only some gateways have a zone; repeat 'vadelma membership apply'");
+      }
+      return;
+    }
+    checkZoneShares(
+        zones, membership.listVoterNames(), "voting gateways; repeat 'vadelma membership apply'");
+    shards.forEach(
+        shard -> checkZoneShares(zones, shard.members(), "replicas of shard " + shard.shard()));
+  }
+
+  private void checkZoneShares(ZoneLayout zones, List<String> voters, String description) {
+    zones
+        .groupByZone(voters)
+        .forEach(
+            (zone, names) -> {
+              if (2 * names.size() >= voters.size()) {
+                addRedundancyProblem(
+                    "zone %s holds %d of the %d %s"
+                        .formatted(zone, names.size(), voters.size(), description));
+              }
+            });
   }
 
   void checkOwnCertificate(List<NodeProbe.Result> nodeProbes) {

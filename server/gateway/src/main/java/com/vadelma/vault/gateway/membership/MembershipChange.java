@@ -26,14 +26,16 @@ import java.util.stream.Stream;
  * <p>A member's life is: added, draining, drained, removed. A gateway is drained once its replicas
  * have moved and a further step has ended its vote. A step adds or removes at most one voter, so
  * that the majorities of consecutive memberships overlap.
+ *
+ * <p>With zones, a gateway joins as a learner, and {@link VoterPlanner} moves the votes.
  */
 public record MembershipChange(Membership current, Membership next) {
   private static final int MAX_PORT = 65_535;
 
   /**
-   * Returns the next step towards {@code target}: additions, then attributes, then removals. Nodes
-   * that replace others are added as draining, so they take no extents until the step that drains
-   * their predecessors.
+   * Returns the next step towards {@code target}: additions, then attributes, then votes, then
+   * removals. Nodes that replace others are added as draining, so they take no extents until the
+   * step that drains their predecessors.
    */
   public static Optional<MembershipChange> planStep(Membership current, Membership target) {
     Optional<String> returning =
@@ -41,7 +43,7 @@ public record MembershipChange(Membership current, Membership next) {
             .filter(name -> target.findGateway(name).filter(each -> !each.draining()).isPresent())
             .findFirst();
     if (returning.isPresent()) {
-      return Optional.of(planVoteChange(current, returning.get()));
+      return Optional.of(toggleDrained(current, returning.get()));
     }
     var whole = new MembershipChange(current, target);
     var gateways = new ArrayList<>(current.gateways());
@@ -55,20 +57,40 @@ public record MembershipChange(Membership current, Membership next) {
       nodes.replaceAll(old -> target.findNode(old.name()).orElse(old));
     }
     if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
+      Optional<Membership> voteStep = VoterPlanner.planStep(current);
+      if (voteStep.isPresent()) {
+        return Optional.of(new MembershipChange(current, voteStep.get()));
+      }
       nodes.removeAll(whole.listRemovedNodes());
       whole.listRemovedGateways().stream().findFirst().ifPresent(gateways::remove);
     }
     if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
       return Optional.empty();
     }
-    List<String> nonVoters =
-        gateways.stream()
-            .map(GatewayMember::name)
-            .filter(current.nonVotingGateways()::contains)
+    return Optional.of(createStep(current, gateways, nodes, current.nonVotingGateways()::contains));
+  }
+
+  /** Keeps the learners. With zones, a gateway that joins or is no longer drained becomes one. */
+  private static MembershipChange createStep(
+      Membership current,
+      List<GatewayMember> gateways,
+      List<StorageMember> nodes,
+      Predicate<String> isDrained) {
+    boolean hasZones = current.getZoneLayout().hasZones();
+    List<String> names = gateways.stream().map(GatewayMember::name).toList();
+    List<String> learners =
+        names.stream()
+            .filter(isDrained.negate())
+            .filter(name -> current.isUndrained(name) ? !current.isVoter(name) : hasZones)
             .toList();
-    return Optional.of(
-        new MembershipChange(
-            current, new Membership(current.version() + 1, gateways, nodes, nonVoters)));
+    return new MembershipChange(
+        current,
+        new Membership(
+            current.version() + 1,
+            gateways,
+            nodes,
+            names.stream().filter(isDrained).toList(),
+            learners));
   }
 
   /**
@@ -76,23 +98,22 @@ public record MembershipChange(Membership current, Membership next) {
    * gateways come first.
    */
   public static Optional<MembershipChange> planDemotion(ClusterReport report) {
-    return report.listVoters().stream()
-        .filter(GatewayReport::replicasMoved)
+    return report.gateways().stream()
+        .filter(
+            gateway -> gateway.replicasMoved() && report.membership().isUndrained(gateway.name()))
         .sorted(Comparator.comparing(GatewayReport::reachable))
-        .map(gateway -> planVoteChange(report.membership(), gateway.name()))
+        .map(gateway -> toggleDrained(report.membership(), gateway.name()))
         .filter(step -> step.listVoteObstacles(report).isEmpty())
         .findFirst();
   }
 
-  /** Returns the step that ends the vote of {@code gatewayName}, or restores it. */
-  private static MembershipChange planVoteChange(Membership current, String gatewayName) {
-    List<String> nonVoters =
-        current.listGatewayNames().stream()
-            .filter(name -> current.isVoter(name) == name.equals(gatewayName))
-            .toList();
-    return new MembershipChange(
+  /** Returns the step that marks {@code gatewayName} as drained, or withdraws that. */
+  private static MembershipChange toggleDrained(Membership current, String gatewayName) {
+    return createStep(
         current,
-        new Membership(current.version() + 1, current.gateways(), current.nodes(), nonVoters));
+        current.gateways(),
+        current.nodes(),
+        name -> current.isUndrained(name) == name.equals(gatewayName));
   }
 
   /** Returns the gateways that stay members, and gain or lose their vote. */
@@ -113,9 +134,10 @@ public record MembershipChange(Membership current, Membership next) {
             .anyMatch(Release.VERSIONS_BEFORE_0_4::contains)) {
       return List.of("a gateway runs a release in which all gateways vote; finish the upgrade");
     }
+    // A gateway that the report lacks is added by an earlier step, which requires that it answers.
     long reachableCount =
-        report.gateways().stream()
-            .filter(each -> each.reachable() && next.isVoter(each.name()))
+        next.listVoterNames().stream()
+            .filter(name -> report.findGateway(name).map(GatewayReport::reachable).orElse(true))
             .count();
     int voterCount = next.listVoterNames().size();
     return 2 * reachableCount > voterCount
@@ -218,6 +240,7 @@ public record MembershipChange(Membership current, Membership next) {
             name -> report.findNode(name).filter(NodeReport::inService).isPresent(),
             replicaCount);
     obstacles.addAll(listVoteObstacles(report));
+    checkZoneSupport(report, obstacles);
     if (!obstacles.isEmpty()) {
       return obstacles;
     }
@@ -237,6 +260,7 @@ public record MembershipChange(Membership current, Membership next) {
     if (obstacles.isEmpty()) {
       checkAddresses(obstacles);
       checkGateways(isDrained, replicaCount, obstacles);
+      checkZones(replicaCount, obstacles);
       checkNodes(isDrained, obstacles);
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
         checkProvider(isInService, provider, obstacles);
@@ -254,6 +278,15 @@ public record MembershipChange(Membership current, Membership next) {
     if (names.stream().distinct().filter(NodeIdentity.NAME_PATTERN.asMatchPredicate()).count()
         < names.size()) {
       obstacles.add("names must be unique, of lowercase letters, digits and hyphens");
+    }
+    if (!next.getZoneLayout().groupGatewaysByZone().keySet().stream()
+        .allMatch(NodeIdentity.NAME_PATTERN.asMatchPredicate())) {
+      obstacles.add("the names of zones must be of lowercase letters, digits and hyphens");
+    }
+    if (next.learnerGateways().stream().distinct().filter(next::isUndrained).count()
+            < next.learnerGateways().size()
+        || next.listVoterNames().isEmpty()) {
+      obstacles.add("learners must be distinct gateways that are not drained, and leave a voter");
     }
     if (next.nodes().stream().mapToInt(StorageMember::id).filter(id -> id > 0).distinct().count()
         < next.nodes().size()) {
@@ -303,6 +336,39 @@ public record MembershipChange(Membership current, Membership next) {
         obstacles.add(describeUndrained(removed.name()));
       }
     }
+  }
+
+  private void checkZones(int replicaCount, List<String> obstacles) {
+    next.getZoneLayout().findShortage(replicaCount).ifPresent(obstacles::add);
+    // A new zone for an existing gateway states a fact, which later steps then correct.
+    if (current.getZoneLayout().hasZones()
+        && next.getZoneLayout().hasZones()
+        && !next.listVoterNames().equals(current.listVoterNames())
+        && VoterPlanner.computeLargestShare(next)
+            > Math.max(0.5, VoterPlanner.computeLargestShare(current))) {
+      obstacles.add("one zone would hold a majority of the voting gateways");
+    }
+  }
+
+  /** A silent gateway may run any release. */
+  private void checkZoneSupport(ClusterReport report, List<String> obstacles) {
+    if (usesZones(report.membership()) || !usesZones(next)) {
+      return;
+    }
+    for (GatewayReport gateway : report.gateways()) {
+      if (report.membership().isUndrained(gateway.name())
+          && (gateway.version() == null
+              || Release.VERSIONS_BEFORE_0_5.contains(gateway.version()))) {
+        obstacles.add(
+            "zones need release 0.5.0 or later on every gateway; start or upgrade "
+                + gateway.name());
+      }
+    }
+  }
+
+  private static boolean usesZones(Membership membership) {
+    return !membership.learnerGateways().isEmpty()
+        || !membership.getZoneLayout().groupGatewaysByZone().isEmpty();
   }
 
   private void checkNodes(Predicate<String> isDrained, List<String> obstacles) {

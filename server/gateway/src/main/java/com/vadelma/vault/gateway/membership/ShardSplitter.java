@@ -151,7 +151,7 @@ public final class ShardSplitter implements AutoCloseable {
       try {
         unmapped = router.callGateway(gateway, GatewayStatus.LIST_UNMAPPED_SHARDS, true).get();
       } catch (ExecutionException e) {
-        if (!membership.get().isVoter(gateway)) {
+        if (!membership.get().isUndrained(gateway)) {
           continue;
         }
         throw new ProblemException(
@@ -200,7 +200,7 @@ public final class ShardSplitter implements AutoCloseable {
 
   /** Returns whether every gateway that is not drained answers, with release 0.4.0 or later. */
   private boolean supportsPlaceholdersEverywhere() throws InterruptedException {
-    for (String gateway : membership.get().listVoterNames()) {
+    for (String gateway : membership.get().listUndrainedNames()) {
       try {
         if (Release.VERSIONS_BEFORE_0_4.contains(
             router.callGateway(gateway, GatewayStatus.FETCH, true).get().version())) {

@@ -18,65 +18,62 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Decides whether a node or a provider's machine can stop, and start again, without a refused
- * request.
+ * Decides whether a node, a zone or a provider's machine can stop, and start again, without a
+ * refused request.
  */
 public final class StopCheck {
   private StopCheck() {}
 
   /**
    * Returns why {@code name} must not stop now; throws IllegalArgumentException if it is unknown.
+   * If a zone has the name of a member or machine, both must be able to stop.
    */
   public static List<String> listObstacles(ClusterReport report, String name) {
-    return report
-        .findGateway(name)
-        .map(gateway -> checkGateway(report, gateway))
-        .or(() -> report.findNode(name).map(node -> checkNode(report, node, List.of(node))))
-        .or(() -> checkMachine(report, name))
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "the cluster has no member or provider machine '"
-                        + name
-                        + "'; 'vadelma status' lists the members"));
+    Optional<List<String>> memberObstacles =
+        report
+            .findGateway(name)
+            .map(_ -> checkGateways(report, List.of(name)))
+            .or(() -> report.findNode(name).map(node -> checkNode(report, node, List.of(node))))
+            .or(() -> checkMachine(report, name));
+    Optional<List<String>> zoneObstacles =
+        Optional.ofNullable(report.membership().getZoneLayout().groupGatewaysByZone().get(name))
+            .map(names -> checkGateways(report, names));
+    if (memberObstacles.isEmpty() && zoneObstacles.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the cluster has no member or provider machine '%s', and no such zone; 'vadelma status' lists them"
+              .formatted(name));
+    }
+    return Stream.concat(memberObstacles.stream(), zoneObstacles.stream())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   /**
-   * Requires a majority of the gateways and of each group without {@code gateway}. Its replicas
+   * Requires a majority of the gateways and of each group without {@code names}. Their replicas
    * need such a majority to establish their vote thresholds after the restart. The other gateways
    * must admit requests, and need no relay between them.
    */
-  private static List<String> checkGateway(ClusterReport report, GatewayReport gateway) {
-    var obstacles = new ArrayList<String>();
-    long otherCount =
-        report.listVoters().stream()
-            .filter(other -> other.reachable() && !other.equals(gateway))
-            .count();
-    if (2 * otherCount <= report.listVoters().size()) {
-      obstacles.add(
-          "only %d of %d gateways would remain".formatted(otherCount, report.listVoters().size()));
+  private static List<String> checkGateways(ClusterReport report, List<String> names) {
+    var obstacles =
+        new ArrayList<>(
+            new QuorumCheck(report.membership(), report.gateways(), report.shards())
+                .listObstacles(names));
+    for (String name : names) {
+      String mismatch = "gateway " + name + ": " + ClusterDocuments.PASSPHRASE_MISMATCH;
+      report.warnings().stream()
+          .filter(warning -> warning.startsWith(mismatch))
+          .forEach(obstacles::add);
     }
-    String mismatch = "gateway " + gateway.name() + ": " + ClusterDocuments.PASSPHRASE_MISMATCH;
-    report.warnings().stream()
-        .filter(warning -> warning.startsWith(mismatch))
-        .forEach(obstacles::add);
+    List<String> harmlessFaults = names.stream().map(Readiness::describeBrokenLink).toList();
     for (GatewayReport other : report.gateways()) {
-      if (!other.equals(gateway) && !other.drained() && other.faults() != null) {
+      if (!names.contains(other.name()) && !other.drained() && other.faults() != null) {
         other.faults().stream()
-            .filter(fault -> !fault.equals(Readiness.describeBrokenLink(gateway.name())))
+            .filter(fault -> !harmlessFaults.contains(fault))
             .forEach(fault -> obstacles.add("gateway " + other.name() + ": " + fault));
-      }
-    }
-    for (ShardReport shard : report.shards()) {
-      long remainingCount =
-          shard.currentMembers().stream().filter(member -> !member.equals(gateway.name())).count();
-      if (shard.members().contains(gateway.name())
-          && 2 * remainingCount <= shard.members().size()) {
-        obstacles.add(
-            "shard %d would keep %d of %d replicas up to date"
-                .formatted(shard.shard(), remainingCount, shard.members().size()));
       }
     }
     return obstacles;

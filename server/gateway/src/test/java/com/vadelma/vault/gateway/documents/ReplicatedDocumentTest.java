@@ -13,10 +13,12 @@ import com.vadelma.vault.gateway.routing.PeerMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -35,6 +37,8 @@ class ReplicatedDocumentTest {
           .mapToObj(index -> new GatewayMember("g" + index, "host" + index, 1, 2, 3, false))
           .toList();
   private static final Membership FIRST_MEMBERSHIP = new Membership(1, GATEWAYS, List.of());
+  private static final Membership WITH_LEARNERS =
+      new Membership(1, GATEWAYS, List.of(), List.of(), List.of("g3", "g4", "g5"));
 
   private final Map<String, CallHandlers> reachableGateways = new HashMap<>();
   private final Map<String, ReplicatedDocument<Text>> documents = new HashMap<>();
@@ -64,6 +68,49 @@ class ReplicatedDocumentTest {
     changeContent("g3", "changed");
 
     assertThat(documents.get("g0").get().content()).isEqualTo("changed");
+  }
+
+  @Test
+  void learnersAreReadButCompleteNoMajority() throws Exception {
+    startGateways(WITH_LEARNERS, "g0", "g1", "g3");
+    changeContent("g3", "changed");
+    startGateways(WITH_LEARNERS, "g4", "g5");
+
+    // The retirement of a key depends on the oldest of these.
+    assertThat(documents.get("g0").readCommittedValues())
+        .extracting(Text::version)
+        .containsExactly(1L, 1L, 2L, 2L, 2L);
+
+    reachableGateways.remove("g1");
+    assertThatThrownBy(() -> changeContent("g0", "refused")).isInstanceOf(ProblemException.class);
+  }
+
+  @Test
+  void learnerCatchesUpFromAMajorityOfTheVotersAndAVoterNeedsAllThree() throws Exception {
+    startGateways(WITH_LEARNERS, "g0", "g1");
+    changeContent("g0", "changed");
+    startGateways(WITH_LEARNERS, "g3");
+    var voterResult = new CompletableFuture<String>();
+    var learnerResult = new CompletableFuture<String>();
+
+    try (var _ = startCatchUp("g1", voterResult);
+        var _ = startCatchUp("g3", learnerResult)) {
+      assertThat(learnerResult).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("changed");
+      assertThat(voterResult).failsWithin(Duration.ofMillis(300));
+    }
+  }
+
+  private AcceptorCatchUp startCatchUp(String gateway, CompletableFuture<String> result) {
+    ReplicatedDocument<Text> document = documents.get(gateway);
+    var catchUp =
+        new AcceptorCatchUp(
+            gateway,
+            List.of(document),
+            () -> new GatewayQuorum(new InMemoryPeers(reachableGateways), WITH_LEARNERS),
+            reachableGateways::containsKey,
+            () -> result.complete(document.get().content()));
+    catchUp.start();
+    return catchUp;
   }
 
   @Test

@@ -219,9 +219,11 @@ class SpaceCheckTest {
     return new ClusterReport(
         ClusterReport.Health.HEALTHY,
         true,
+        false,
         List.of(),
         List.of(),
         null,
+        List.of(),
         List.of(),
         List.of(),
         List.of(),

@@ -47,6 +47,7 @@ final class TestCluster {
   final Map<String, Long> membershipVersions = new HashMap<>();
   List<Integer> inactiveChildren = List.of();
   List<String> nonVotingGateways = List.of();
+  List<String> learnerGateways = List.of();
   List<String> nodesWithoutCopy = List.of();
   double minSpareRatio;
   Long backupPosition;
@@ -101,7 +102,8 @@ final class TestCluster {
   }
 
   Membership getMembership() {
-    return new Membership(1, List.copyOf(gateways), List.copyOf(nodes), nonVotingGateways);
+    return new Membership(
+        1, List.copyOf(gateways), List.copyOf(nodes), nonVotingGateways, learnerGateways);
   }
 
   ClusterReport createReport() {

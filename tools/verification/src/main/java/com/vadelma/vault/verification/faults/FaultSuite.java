@@ -11,9 +11,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Runs scenarios one after another on one cluster for each number of gateways. After each, it ends
- * all faults, waits for service and redundancy, reads every record back and checks the whole
- * history.
+ * Runs scenarios one after another on one cluster for each {@link Layout}. After each, it ends all
+ * faults, waits for service and redundancy, reads every record back and checks the whole history.
  */
 final class FaultSuite {
   private final LoadSettings settings;
@@ -32,12 +31,12 @@ final class FaultSuite {
   void runScenarios(
       Path directory, LocalClusterOptions options, boolean usesPostgresql, List<Scenario> scenarios)
       throws IOException, InterruptedException {
-    for (int count : scenarios.stream().mapToInt(Scenario::getGatewayCount).distinct().toArray()) {
+    for (Layout layout : scenarios.stream().map(Scenario::getLayout).distinct().toList()) {
       runOnNewCluster(
-          directory.resolve(count + "-gateways"),
-          options.setGatewayCount(count),
+          directory.resolve(layout.getDirectoryName()),
+          layout.applyTo(options),
           usesPostgresql,
-          scenarios.stream().filter(scenario -> scenario.getGatewayCount() == count).toList());
+          scenarios.stream().filter(scenario -> scenario.getLayout() == layout).toList());
     }
   }
 

@@ -98,7 +98,9 @@ final class FaultyCluster implements AutoCloseable {
         new Membership(
             direct.version(),
             direct.gateways().stream().map(this::addProxies).toList(),
-            direct.nodes().stream().map(this::addProxy).toList());
+            direct.nodes().stream().map(this::addProxy).toList(),
+            direct.nonVotingGateways(),
+            direct.learnerGateways());
     for (Path file : membershipFiles) {
       MembershipFile.writeDurably(file, proxied);
     }
@@ -135,7 +137,8 @@ final class FaultyCluster implements AutoCloseable {
         gateway.httpPort(),
         network.addProxy(gateway.name(), gateway.forwardPort()),
         network.addProxy(gateway.name(), gateway.raftPort()),
-        gateway.draining());
+        gateway.draining(),
+        gateway.zone());
   }
 
   private StorageMember addProxy(StorageMember node) {

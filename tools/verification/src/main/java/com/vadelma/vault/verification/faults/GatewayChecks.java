@@ -114,10 +114,7 @@ record GatewayChecks(Path clusterFile, VaultClient client, List<String> names) {
 
   /** Issues an admin token, and checks that every gateway accepts it. */
   String issueToken(String gateway) throws IOException {
-    byte[] grant = Json.toBytes(Map.of("name", CREDENTIAL_NAME, "rights", List.of("ADMIN")));
-    ApiRequest request = ApiRequest.of("POST", CREDENTIALS_PATH).withBody(grant);
-    String token =
-        sendChecked("SERVICE_CONTINUES", gateway, request).parseJson().path("token").asText();
+    String token = createCredential(gateway);
     List<String> accepting = listAcceptingGateways(token);
     if (!accepting.equals(names)) {
       throw new CheckFailedException(
@@ -129,10 +126,7 @@ record GatewayChecks(Path clusterFile, VaultClient client, List<String> names) {
   /** Revokes {@code token} at {@code gateway}. No gateway may accept it after {@code delay}. */
   void checkRevocation(String token, String gateway, Duration delay)
       throws IOException, InterruptedException {
-    sendChecked(
-        "SERVICE_CONTINUES",
-        gateway,
-        ApiRequest.of("DELETE", CREDENTIALS_PATH + "/" + CREDENTIAL_NAME));
+    deleteCredential(gateway);
     Thread.sleep(delay);
     List<String> accepting = listAcceptingGateways(token);
     if (!accepting.isEmpty()) {
@@ -140,6 +134,25 @@ record GatewayChecks(Path clusterFile, VaultClient client, List<String> names) {
           "REVOKED_TOKEN_IS_REFUSED: %s accept the token %d s after its revocation"
               .formatted(accepting, delay.toSeconds()));
     }
+  }
+
+  /** Checks that {@code gateway} reaches a majority of the voters on the cluster's documents. */
+  void checkCredentialsCanChange(String gateway) {
+    createCredential(gateway);
+    deleteCredential(gateway);
+  }
+
+  private String createCredential(String gateway) {
+    byte[] grant = Json.toBytes(Map.of("name", CREDENTIAL_NAME, "rights", List.of("ADMIN")));
+    ApiRequest request = ApiRequest.of("POST", CREDENTIALS_PATH).withBody(grant);
+    return sendChecked("SERVICE_CONTINUES", gateway, request).parseJson().path("token").asText();
+  }
+
+  private void deleteCredential(String gateway) {
+    sendChecked(
+        "SERVICE_CONTINUES",
+        gateway,
+        ApiRequest.of("DELETE", CREDENTIALS_PATH + "/" + CREDENTIAL_NAME));
   }
 
   private List<String> listAcceptingGateways(String token) throws IOException {

@@ -20,6 +20,7 @@ final class PartitionSteps {
   /** Together with {@link #FAILOVER_TIME}, longer than {@link #REVOCATION_TIME}. */
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(5);
 
+  private static final Duration ZONE_FAILOVER_TIME = Duration.ofSeconds(5);
   private static final Duration REVOCATION_TIME = Duration.ofSeconds(5);
 
   private final FaultyCluster cluster;
@@ -121,6 +122,18 @@ final class PartitionSteps {
         call ->
             recordIds.contains(call.invocation().recordId())
                 && survivors.contains(RecordingClient.getGatewayName(call)));
+    new VerdictChecker(cluster, run).checkHealthAndReadiness();
+  }
+
+  void waitUntilBalanced() throws IOException {
+    checks.waitUntilBalanced();
+  }
+
+  /** Call when all gateways but {@code survivors} have just been lost. */
+  void checkZoneFailover(List<String> survivors) throws IOException, InterruptedException {
+    Thread.sleep(ZONE_FAILOVER_TIME);
+    checkService(survivors, call -> survivors.contains(RecordingClient.getGatewayName(call)));
+    checks.checkCredentialsCanChange(survivors.getFirst());
     new VerdictChecker(cluster, run).checkHealthAndReadiness();
   }
 

@@ -31,10 +31,12 @@ public enum Scenario {
   ONE_WAY_CONNECTIONS(ScenarioSteps::blockConnectionsOneWay),
   LOST_UNCOMMITTED_LOG(ScenarioSteps::loseUncommittedEntries),
   REOPENED_DAMAGED_LOG(ScenarioSteps::reopenDamagedLogs),
-  HALF_OF_GATEWAYS_DOWN(4, ScenarioSteps::loseHalfOfGateways),
-  SHARD_SPLIT(4, ScenarioSteps::splitShards);
+  HALF_OF_GATEWAYS_DOWN(Layout.FOUR_GATEWAYS, ScenarioSteps::loseHalfOfGateways),
+  SHARD_SPLIT(Layout.FOUR_GATEWAYS, ScenarioSteps::splitShards),
+  KILLED_ZONE(Layout.ZONES, ScenarioSteps::killZone),
+  ISOLATED_ZONE(Layout.ZONES, ScenarioSteps::isolateZone);
 
-  private final int gatewayCount;
+  private final Layout layout;
 
   @SuppressWarnings("ImmutableEnumChecker") // The scripts capture no state.
   private final Script script;
@@ -44,16 +46,16 @@ public enum Scenario {
   }
 
   Scenario(Script script) {
-    this(3, script);
+    this(Layout.THREE_GATEWAYS, script);
   }
 
-  Scenario(int gatewayCount, Script script) {
-    this.gatewayCount = gatewayCount;
+  Scenario(Layout layout, Script script) {
+    this.layout = layout;
     this.script = script;
   }
 
-  int getGatewayCount() {
-    return gatewayCount;
+  Layout getLayout() {
+    return layout;
   }
 
   /** Injects the faults. The suite ends those that remain. */

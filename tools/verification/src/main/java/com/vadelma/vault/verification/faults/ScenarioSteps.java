@@ -156,6 +156,23 @@ final class ScenarioSteps {
     new PartitionSteps(cluster, run, recorder).loseHalfOfGateways();
   }
 
+  void killZone() throws IOException, InterruptedException {
+    List<String> others = listOthers(cluster.getGatewayNames(), Layout.LARGE_ZONE);
+    var steps = new PartitionSteps(cluster, run, recorder);
+    steps.waitUntilBalanced();
+    cluster.killNodes(Layout.LARGE_ZONE);
+    steps.checkZoneFailover(others);
+  }
+
+  /** Clients and providers still reach the zone, so that only the log prevents stale answers. */
+  void isolateZone() throws IOException, InterruptedException {
+    List<String> others = listOthers(cluster.getGatewayNames(), Layout.LARGE_ZONE);
+    var steps = new PartitionSteps(cluster, run, recorder);
+    steps.waitUntilBalanced();
+    cluster.blockBothWays(Layout.LARGE_ZONE, others);
+    steps.checkZoneFailover(others);
+  }
+
   /** Splits 3 shards into 9, and kills each gateway in turn from the start of the split. */
   void splitShards() throws IOException, InterruptedException {
     var checks =

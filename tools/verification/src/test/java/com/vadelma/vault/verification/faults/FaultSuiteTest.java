@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -32,6 +33,8 @@ class FaultSuiteTest {
           Scenario.GATEWAY_PROVIDER_CUT,
           Scenario.BROKEN_GATEWAY_LINK,
           Scenario.HALF_OF_GATEWAYS_DOWN);
+  static final List<Scenario> ZONE_SCENARIOS =
+      List.of(Scenario.KILLED_ZONE, Scenario.ISOLATED_ZONE);
 
   @Test
   void promisesHoldUnderFaults() {
@@ -43,15 +46,23 @@ class FaultSuiteTest {
     assertScenariosPass(PARTITION_SCENARIOS);
   }
 
-  static void assertScenariosPass(List<Scenario> scenarios) {
+  /** The providers have no faults here, so the smallest ones suffice. */
+  @Test
+  void serviceContinuesWithoutAZone() {
+    assertScenariosPass(ZONE_SCENARIOS, "--nodes-per-provider=3");
+  }
+
+  static void assertScenariosPass(List<Scenario> scenarios, String... options) {
     String names = scenarios.stream().map(Scenario::toString).collect(Collectors.joining(","));
+    Stream<String> common =
+        Stream.of(
+            "--seed=1",
+            "--records=400",
+            "--output-directory=" + Path.of("target", "faults").toAbsolutePath(),
+            "--scenario=" + names);
     int exitCode =
         new CommandLine(new FaultsCommand())
-            .execute(
-                "--seed=1",
-                "--records=400",
-                "--output-directory=" + Path.of("target", "faults").toAbsolutePath(),
-                "--scenario=" + names);
+            .execute(Stream.concat(common, Stream.of(options)).toArray(String[]::new));
     assertThat(exitCode).as("the exit code of verify faults --scenario=%s", names).isZero();
   }
 }

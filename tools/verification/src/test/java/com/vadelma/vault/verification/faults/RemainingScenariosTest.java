@@ -13,6 +13,7 @@ class RemainingScenariosTest {
     var scenarios = new ArrayList<>(List.of(Scenario.values()));
     scenarios.removeAll(FaultSuiteTest.BASIC_SCENARIOS);
     scenarios.removeAll(FaultSuiteTest.PARTITION_SCENARIOS);
+    scenarios.removeAll(FaultSuiteTest.ZONE_SCENARIOS);
     scenarios.removeAll(LongScenariosTest.SCENARIOS);
 
     FaultSuiteTest.assertScenariosPass(scenarios);

@@ -240,7 +240,7 @@ class ExactChecksTest {
       Files.writeString(file, editor.apply(logs.get(provider).toString()));
       nodes.add(
           new ClusterFile.Node(
-              "p" + provider, "provider", provider, file, directory, file, directory, "", 0));
+              "p" + provider, "provider", provider, file, directory, file, directory, "", 0, null));
     }
     var cluster = new ClusterFile(List.of(), directory, directory, nodes);
     List<ProviderRequestLog> parsedLogs = ProviderRequestLog.readLogs(cluster);
