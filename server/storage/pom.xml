@@ -31,5 +31,10 @@
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-testing</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -94,6 +94,10 @@ public final class ShardStorage {
       health.invalidateSummaries();
       keys.forgetRetiredKeys();
     }
+    // Placement avoids a node once its verification is overdue, which no event reports.
+    if (table.getNodes().stream().anyMatch(node -> node.isReachable() && !node.isVerified())) {
+      health.invalidateSummaries();
+    }
     prober.sendDueProbes();
     inventory.runTick();
     table.schedule(TICK_NANOS, this::runTick);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
@@ -74,15 +75,12 @@ final class StorageFixture implements ShardStorage.Host, StorageMetrics {
   }
 
   StorageEnvironment createEnvironment() {
+    return createEnvironment(scheduler);
+  }
+
+  StorageEnvironment createEnvironment(Scheduler thread) {
     return new StorageEnvironment(
-        shard,
-        () -> shardCount,
-        scheduler,
-        random,
-        () -> keyring,
-        () -> membership,
-        providers,
-        this);
+        shard, () -> shardCount, thread, random, () -> keyring, () -> membership, providers, this);
   }
 
   /** Replaces the leader, whose successor has sent its listings but has no reply yet. */

@@ -167,9 +167,8 @@ final class ChunkRead {
   /** Marks late gets even after the read has ended, so that later reads avoid their nodes. */
   private void hedgeLateGets(List<NodeGet> gets) {
     for (NodeGet get : gets) {
-      if (!get.isAnswered && !get.isLate) {
-        get.isLate = true;
-        get.node.addLateGets(trafficClass, 1);
+      if (!get.isAnswered) {
+        get.node.recordLateGet(trafficClass, get.number);
       }
     }
     if (isEnded()) {
@@ -210,7 +209,7 @@ final class ChunkRead {
   private void handleResponse(NodeGet get, Response response, long sentNanos) {
     outstandingGetCount--;
     get.isAnswered = true;
-    get.node.addLateGets(trafficClass, get.isLate ? -1 : 0);
+    get.node.recordEndedGet(trafficClass, get.number);
     boolean isValid = get.acceptResponse(response);
     if (isValid) {
       recordLatency(get, table.nanoTime() - sentNanos);

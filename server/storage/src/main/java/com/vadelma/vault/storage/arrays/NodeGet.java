@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class NodeGet {
   final StorageNode node;
 
-  /** Whether the get is unanswered after the hedge delay. */
-  boolean isLate;
+  /** Orders the gets to {@link #node}. */
+  final long number;
 
   /** Whether its parts were hedged from the start, because the node was late already. */
   boolean isHedgedAtOnce;
@@ -46,6 +46,7 @@ final class NodeGet {
 
   NodeGet(StorageNode node, int slotBytes, boolean isLog) {
     this.node = node;
+    number = node.assignGetNumber();
     this.slotBytes = slotBytes;
     this.isLog = isLog;
   }

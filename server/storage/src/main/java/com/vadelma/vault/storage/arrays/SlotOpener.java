@@ -3,6 +3,7 @@ package com.vadelma.vault.storage.arrays;
 import static com.vadelma.vault.crypto.SlotCipher.MAX_BATCH_SIZE;
 
 import com.vadelma.vault.crypto.SlotCipher;
+import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.storage.StorageMetrics;
 import com.vadelma.vault.storage.nodes.StorageNode;
@@ -22,7 +23,7 @@ final class SlotOpener {
   private final StorageMetrics metrics;
   private final byte[] sealedSlots = new byte[MAX_BATCH_SIZE * MAX_SLOT_BYTES];
   private final byte[] values = new byte[MAX_BATCH_SIZE * StoredArray.SHARE_BYTES];
-  private final byte[] piece = new byte[MAX_SLOT_BYTES];
+  private final byte[][] sourceSlots = new byte[Layout.MAX_WIDTH][MAX_SLOT_BYTES];
   private final byte[] sum = new byte[MAX_SLOT_BYTES];
   private final Int2ObjectMap<byte[]> coefficientCache = new Int2ObjectOpenHashMap<>();
 
@@ -53,13 +54,13 @@ final class SlotOpener {
     int slotBytes = chunk.getSlotBytes();
     for (int pending = item.pendingSlots; pending != 0; pending &= pending - 1) {
       int slot = Integer.numberOfTrailingZeros(pending);
-      Arrays.fill(sum, 0, slotBytes, (byte) 0);
+
       int index = 0;
       for (int remaining = sourceColumns; remaining != 0; remaining &= remaining - 1) {
         var source = Objects.requireNonNull(pieces[Integer.numberOfTrailingZeros(remaining)]);
-        source.get().copySlot(source.partIndex(), slot, piece, 0);
-        StripeParity.addProduct(coefficients[index++], piece, sum, slotBytes);
+        source.get().copySlot(source.partIndex(), slot, sourceSlots[index++], 0);
       }
+      StripeParity.combineColumns(coefficients, sourceSlots, sum, slotBytes);
       System.arraycopy(sum, 0, sealedSlots, addSlot(chunk, item, slot, null), slotBytes);
     }
   }

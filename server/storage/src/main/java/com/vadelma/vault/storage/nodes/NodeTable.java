@@ -216,6 +216,9 @@ public final class NodeTable {
     node.state = state;
     node.isReachable = true;
     if (hasRestarted && listener != null) {
+      if (node.isVerified) {
+        node.unverifiedSinceNanos = node.lastReplyNanos;
+      }
       node.isVerified = false;
       listener.onNodeRestarted(node);
     }

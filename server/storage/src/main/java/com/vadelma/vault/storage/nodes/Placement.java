@@ -84,7 +84,7 @@ public final class Placement {
   }
 
   @Nullable Layout selectStripeLayout() {
-    return selectLayout(width, 0, Placement::getPenalty);
+    return selectLayout(width, 0, this::getPenalty);
   }
 
   /** Starts after the data nodes, which serve the rounds, and also avoids stalled nodes. */
@@ -94,8 +94,8 @@ public final class Placement {
         1, width, node -> 2 * getPenalty(node) + (node.isStalled(nowNanos) ? 1 : 0));
   }
 
-  private static int getPenalty(StorageNode node) {
-    if (!node.acceptsWrites()) {
+  private int getPenalty(StorageNode node) {
+    if (!node.acceptsWrites() || node.isVerificationOverdue(table.nanoTime())) {
       return 2;
     }
     return node.isLowOnSpace() ? 1 : 0;

@@ -13,6 +13,9 @@ public final class StorageNode {
   /** Longer than a healthy node's reply to a probe, a round's get or a log batch. */
   private static final long STALL_NANOS = MILLISECONDS.toNanos(25);
 
+  /** Longer than a listing takes, so that the order of their replies decides no layout. */
+  private static final long VERIFICATION_NANOS = MILLISECONDS.toNanos(300);
+
   private static final long RECENT_LOSS_NANOS = MILLISECONDS.toNanos(3000);
 
   StorageMember member;
@@ -37,7 +40,15 @@ public final class StorageNode {
 
   long awaitedSinceNanos;
 
-  private final int[] lateGetCounts = new int[TrafficClass.values().length];
+  /** Meaningless while the node is verified. */
+  long unverifiedSinceNanos;
+
+  private long lastGetNumber;
+
+  // By traffic class, the highest numbers of a get that became late, and of one that has ended.
+  private final long[] lateGetNumbers = new long[TrafficClass.values().length];
+  private final long[] endedGetNumbers = new long[TrafficClass.values().length];
+
   private int extentCount;
   private LongSet lackedCounters = LongSet.of();
 
@@ -45,6 +56,7 @@ public final class StorageNode {
     this.member = member;
     this.isVerified = isVerified;
     lastReplyNanos = nowNanos;
+    unverifiedSinceNanos = nowNanos;
   }
 
   public StorageMember getMember() {
@@ -71,6 +83,10 @@ public final class StorageNode {
   /** Returns whether the present incarnation's extents were compared with the directory. */
   public boolean isVerified() {
     return isVerified;
+  }
+
+  boolean isVerificationOverdue(long nowNanos) {
+    return !isVerified && nowNanos - unverifiedSinceNanos > VERIFICATION_NANOS;
   }
 
   public boolean hasIncarnation(long incarnation) {
@@ -116,13 +132,29 @@ public final class StorageNode {
     return isReachable && areWritesSuspended;
   }
 
-  /** Returns whether the node is unreachable, or a get has exceeded its hedge delay. */
+  /**
+   * Returns whether the node is unreachable, or has answered neither a get that exceeded its hedge
+   * delay nor a later one. If one slow get kept it late, occasional slow gets at all nodes would
+   * look like an overload, and prevent the hedges.
+   */
   public boolean isLate(TrafficClass trafficClass) {
-    return !isReachable || lateGetCounts[trafficClass.ordinal()] > 0;
+    int index = trafficClass.ordinal();
+    return !isReachable || lateGetNumbers[index] > endedGetNumbers[index];
   }
 
-  public void addLateGets(TrafficClass trafficClass, int count) {
-    lateGetCounts[trafficClass.ordinal()] += count;
+  /** Returns the number of a get that is about to be sent. */
+  public long assignGetNumber() {
+    return ++lastGetNumber;
+  }
+
+  public void recordLateGet(TrafficClass trafficClass, long number) {
+    int index = trafficClass.ordinal();
+    lateGetNumbers[index] = Math.max(lateGetNumbers[index], number);
+  }
+
+  public void recordEndedGet(TrafficClass trafficClass, long number) {
+    int index = trafficClass.ordinal();
+    endedGetNumbers[index] = Math.max(endedGetNumbers[index], number);
   }
 
   /** Returns whether a request that clients wait for would probably wait for this node. */
