@@ -22,7 +22,9 @@ import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.StorageEnvironment;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -159,7 +161,8 @@ final class Leader {
   private void startPendingWork() {
     if (phase == Phase.CHECKING
         && storage.hasCheckedProviders()
-        && !storage.hasFoundUnknownExtent()) {
+        && !storage.hasFoundUnknownExtent()
+        && hasAllKeys()) {
       startDataPath();
     }
     if (dataPath != null && !storage.hasFoundUnknownExtent()) {
@@ -174,6 +177,15 @@ final class Leader {
       proposer.expediteLogEntry();
     }
     proposer.proposeLogEntries();
+  }
+
+  /** The last leader may have learned of a key generation before this gateway. */
+  private boolean hasAllKeys() {
+    Set<Integer> missingGenerations = new HashSet<>();
+    directory.forEachArray(array -> missingGenerations.add(array.name().keyGeneration()));
+    directory.listLogExtents().forEach(log -> missingGenerations.add(log.name().keyGeneration()));
+    missingGenerations.removeAll(context.getKeyring().getGenerations());
+    return missingGenerations.isEmpty();
   }
 
   private void startDataPath() {

@@ -12,6 +12,8 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.codec.LogEntryCodec;
 import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.engine.jobs.JobRunner;
+import com.vadelma.vault.engine.jobs.JobSpecification;
 import com.vadelma.vault.engine.jobs.LocalJobRunner;
 import com.vadelma.vault.shard.api.CacheMemory;
 import com.vadelma.vault.shard.api.Operation;
@@ -19,6 +21,7 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.storage.StorageEnvironment;
 import com.vadelma.vault.storage.StorageMetrics;
+import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import com.vadelma.vault.storage.memory.MemoryProviders;
 import com.vadelma.vault.storage.memory.VirtualScheduler;
 import java.io.ByteArrayInputStream;
@@ -42,6 +45,7 @@ import java.util.function.Consumer;
 final class ShardFixture {
   static final long COMMIT_NANOS = 2_000_000;
   static final long HEARTBEAT_NANOS = 300_000;
+  private static final long JOB_NANOS = 20_100_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int CONCURRENCY = 256;
 
@@ -91,7 +95,7 @@ final class ShardFixture {
             () -> keyring,
             () -> membership,
             providers,
-            new LocalJobRunner(List.of(worker)),
+            new FixedDurationRunner(new LocalJobRunner(List.of(worker))),
             new CacheMemory(0),
             new ShardMetrics() {
               @Override
@@ -241,6 +245,28 @@ final class ShardFixture {
     assertThat(Arrays.mismatch(((Outcome.Found) outcome).body(), expectedBody))
         .as("the first differing offset of the body")
         .isEqualTo(-1);
+  }
+
+  /** Hides that a job's duration varies with the slots that rounds have left unread. */
+  private final class FixedDurationRunner implements JobRunner {
+    private final JobRunner runner;
+
+    FixedDurationRunner(JobRunner runner) {
+      this.runner = runner;
+    }
+
+    @Override
+    public RunningJob startJob(
+        JobSpecification specification,
+        double bytesPerSecond,
+        Consumer<List<WriteReceipt>> onComplete) {
+      long endNanos = scheduler.nanoTime() + JOB_NANOS;
+      return runner.startJob(
+          specification,
+          UNLIMITED_RATE,
+          result ->
+              scheduler.schedule(endNanos - scheduler.nanoTime(), () -> onComplete.accept(result)));
+    }
   }
 
   /** Loses the entries that are uncommitted when the replica is replaced. */

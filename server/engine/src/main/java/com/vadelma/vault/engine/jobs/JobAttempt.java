@@ -3,7 +3,6 @@ package com.vadelma.vault.engine.jobs;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +58,9 @@ final class JobAttempt {
     transferBytes = outputBytes + job.inputs().stream().mapToLong(JobAttempt::countReadBytes).sum();
   }
 
+  /** Includes the slots that rounds have read, so that no schedule depends on the buckets drawn. */
   private static long countReadBytes(PlannedJob.Input input) {
-    long readCount = Arrays.stream(input.readRanks()).map(Long::bitCount).sum();
-    return (input.array().slotCount() - readCount) * input.array().valueBytes();
+    return (long) input.array().slotCount() * input.array().valueBytes();
   }
 
   void enterState(State newState, long nowNanos) {

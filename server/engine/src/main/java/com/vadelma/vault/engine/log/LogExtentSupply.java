@@ -1,7 +1,6 @@
 package com.vadelma.vault.engine.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PadStream;
@@ -26,9 +25,6 @@ final class LogExtentSupply {
   /** The spare extents cover this time at the recent rate. */
   private static final long LEAD_NANOS = MILLISECONDS.toNanos(400);
 
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
-  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(8);
-
   private final LeaderContext context;
   private final Proposer proposer;
   private final ShardStorage storage;
@@ -41,8 +37,6 @@ final class LogExtentSupply {
   private int nextClosingProvider;
   private int targetCount = MIN_SPARE_EXTENTS;
   private long lastTakeNanos;
-  private long backoffNanos;
-  private long resumeNanos;
 
   LogExtentSupply(
       LeaderContext context, Proposer proposer, ShardStorage storage, JobScheduler jobs) {
@@ -51,8 +45,7 @@ final class LogExtentSupply {
     this.storage = storage;
     this.jobs = jobs;
     nextClosingProvider = context.random.nextInt(Membership.PROVIDER_COUNT);
-    resumeNanos = context.nanoTime();
-    lastTakeNanos = resumeNanos - LEAD_NANOS;
+    lastTakeNanos = context.nanoTime() - LEAD_NANOS;
   }
 
   int countReadyExtents() {
@@ -62,10 +55,7 @@ final class LogExtentSupply {
   /** Opens the missing extents, and returns whether there were any. */
   boolean openExtents() {
     boolean hasOpened = false;
-    while (spares.size() + openingCount < targetCount
-        && context.nanoTime() - resumeNanos >= 0
-        && storage.isWritable()
-        && tryOpenExtent()) {
+    while (spares.size() + openingCount < targetCount && storage.isWritable() && tryOpenExtent()) {
       hasOpened = true;
     }
     return hasOpened;
@@ -142,13 +132,14 @@ final class LogExtentSupply {
     return true;
   }
 
-  /**
-   * Closes an extent whose pads were wasted, and delays the next, so that faults cost few bytes.
-   */
+  /** Closes an extent after a fault, and charges its pads to the retry budget. */
   void abandonExtent(OpenLogExtent open) {
     if (!open.isClosed) {
-      backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-      resumeNanos = context.nanoTime() + backoffNanos;
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        if (provider != open.extent.closingProvider()) {
+          storage.recordWrite(open.extent.getPadArray(provider), null);
+        }
+      }
       closeExtent(open);
     }
   }
@@ -160,10 +151,5 @@ final class LogExtentSupply {
       spares.remove(open);
       proposer.enqueueCommand(new Command.CloseLog(open.extent.name()), _ -> {});
     }
-  }
-
-  /** Shortens the delay after the next fault. */
-  void onBatchProposed() {
-    backoffNanos -= backoffNanos / 64;
   }
 }

@@ -243,7 +243,6 @@ public final class WriteAheadLog {
     if (batch.isLate) {
       proposer.expediteLogEntry();
     }
-    supply.onBatchProposed();
     batch.extent.unproposedBatchCount--;
     closeIfUsedUp(batch.extent);
   }
