@@ -1,5 +1,6 @@
 package com.vadelma.vault.postgresql;
 
+import com.vadelma.vault.protocol.WireFormat;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -23,8 +24,8 @@ import org.postgresql.core.Oid;
  * </pre>
  */
 final class MessageFilter extends InputStream {
-  /** Holds the largest share, of 128 KiB, as hexadecimal text. */
-  private static final int MAX_MESSAGE_BYTES = 512 << 10;
+  /** Holds the largest share, as hexadecimal text, and the rest of its row. */
+  private static final int MAX_MESSAGE_BYTES = 2 * WireFormat.MAX_SHARE_BYTES + (1 << 10);
 
   /** For the whole connection. A server reports about 400 bytes at the login. */
   private static final int MAX_PARAMETER_BYTES = 16 << 10;

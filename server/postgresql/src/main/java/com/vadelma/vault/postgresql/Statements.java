@@ -170,7 +170,7 @@ final class Statements {
    */
   static final String GET_SLOTS =
       """
-      SELECT item_number::int - 1,
+      SELECT item_number - 1,
         (SELECT string_agg(substring(share FROM slot * slot_bytes + 1 FOR slot_bytes), ''::bytea
             ORDER BY slot)
           FROM generate_series(0, 15) AS slot WHERE mask >> slot & 1 = 1)

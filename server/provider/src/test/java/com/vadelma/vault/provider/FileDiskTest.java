@@ -8,12 +8,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.vadelma.vault.common.LostFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +40,30 @@ class FileDiskTest {
       assertThat(file.readIfCached(share, content.length - share.capacity() + 1)).isFalse();
     }
     assertThat(file.readIfCached(share, 0)).isFalse();
+  }
+
+  @Test
+  @Timeout(60)
+  void prefetchLoadsItsRangeWithoutReadAhead(@TempDir Path directory) throws Exception {
+    assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(directory).type()));
+    var disk = new FileDisk(directory);
+    Path path = disk.getPath(1);
+    // A direct write leaves nothing in the page cache.
+    var writer =
+        new ProcessBuilder("dd", "if=/dev/zero", "of=" + path, "bs=1M", "count=1", "oflag=direct");
+    assertThat(writer.start().waitFor()).isZero();
+    try (Disk.File file = disk.openFile(1);
+        var channel = FileChannel.open(path)) {
+      MappedByteBuffer pages = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
+
+      file.prefetch(0, 1024);
+      while (!pages.slice(0, 1024).isLoaded()) {
+        Thread.sleep(1);
+      }
+
+      assertThat(file.readIfCached(ByteBuffer.allocateDirect(1024), 0)).isTrue();
+      assertThat(pages.slice(8192, 1024).isLoaded()).isFalse();
+    }
   }
 
   enum Loss {

@@ -18,12 +18,11 @@ import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -109,14 +108,19 @@ final class NodeLoadDriver {
   }
 
   private void sendRound() {
-    var labels = new TreeSet<Label>();
+    var labels = new HashSet<Label>();
     for (int count = 0; count < SLOTS_PER_GET && !liveArrays.isEmpty(); count++) {
       List<Label> array = liveArrays.get(RANDOM.nextInt(liveArrays.size()));
-      labels.add(array.get(RANDOM.nextInt(array.size())));
+      if (!array.isEmpty()) {
+        labels.add(array.get(RANDOM.nextInt(array.size())));
+      }
     }
     IntSupplier masks = () -> 1 << RANDOM.nextInt(Request.GetSlots.SLOTS_PER_ITEM);
     transport.send(
-        node, createGet(labels, masks, TrafficClass.INTERACTIVE), TIMEOUT_NANOS, startTimer("get"));
+        node,
+        TestNode.createSlotsGet(labels, masks, SLOT_BYTES, TrafficClass.INTERACTIVE),
+        TIMEOUT_NANOS,
+        startTimer("get"));
   }
 
   private void sendLogBatch() {
@@ -164,9 +168,16 @@ final class NodeLoadDriver {
       labels.addAll(putLabels);
       ByteBuf items = RANDOM_BYTES.slice(0, ITEMS_PER_PUT * ITEM_BYTES);
       var put = new BufferPut(0, extent, putLabels, items, stream);
-      Consumer<Response> callback = startTimer("put");
+      List<Label> array = labels;
+      Consumer<Response> callback =
+          startTimer("put")
+              .andThen(
+                  response -> {
+                    if (!(response instanceof Response.Done)) {
+                      array.removeAll(putLabels);
+                    }
+                  });
       if (labels.size() >= itemCount) {
-        List<Label> array = labels;
         callback = callback.andThen(_ -> publishArray(put.extent(), array));
         extent = drawLabel();
         labels = new ArrayList<>();
@@ -189,9 +200,10 @@ final class NodeLoadDriver {
       }
       int end = Math.min(array.size(), start + ITEMS_PER_BULK_GET);
       Request.GetSlots get =
-          createGet(
-              new TreeSet<>(array.subList(start, end)),
+          TestNode.createSlotsGet(
+              array.subList(start, end),
               () -> RANDOM.nextInt(1, 1 << Request.GetSlots.SLOTS_PER_ITEM),
+              SLOT_BYTES,
               TrafficClass.BULK);
       transport.send(
           node,
@@ -199,18 +211,6 @@ final class NodeLoadDriver {
           TIMEOUT_NANOS,
           startTimer("bulk-get").andThen(_ -> consumeArray(arrayExtent, array, end)));
     }
-  }
-
-  private static Request.GetSlots createGet(
-      Collection<Label> sortedLabels, IntSupplier masks, TrafficClass trafficClass) {
-    var labelWords = new LongArrayList();
-    short[] maskArray = new short[sortedLabels.size()];
-    for (Label label : sortedLabels) {
-      maskArray[labelWords.size() / 2] = (short) masks.getAsInt();
-      labelWords.add(label.high());
-      labelWords.add(label.low());
-    }
-    return new Request.GetSlots(labelWords.toLongArray(), maskArray, SLOT_BYTES, trafficClass);
   }
 
   private static Consumer<Response> startTimer(String name) {

@@ -6,7 +6,9 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.Response.Reply;
+import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.simulation.MemoryDisk;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,12 +16,15 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /** A storage service on a {@link MemoryDisk}, in simulated time. */
@@ -36,6 +41,8 @@ final class TestNode {
   long bytesSentToPeers;
   private final StorageSettings settings;
   private final List<Runnable> stalledTasks = new ArrayList<>();
+  private final List<Runnable> stalledReads = new ArrayList<>();
+  private boolean areReadersStalled;
   private Request.Put.Stream stalledStream;
   private ManualScheduler scheduler;
   private StorageService service;
@@ -69,6 +76,18 @@ final class TestNode {
     return new Request.Put(put.owner(), put.extent(), put.labels(), put.shares(), stream);
   }
 
+  static Request.GetSlots createSlotsGet(
+      Collection<Label> labels, IntSupplier masks, int slotBytes, TrafficClass trafficClass) {
+    var labelWords = new LongArrayList();
+    short[] maskArray = new short[labels.size()];
+    for (Label label : new TreeSet<>(labels)) {
+      maskArray[labelWords.size() / 2] = (short) masks.getAsInt();
+      labelWords.add(label.high());
+      labelWords.add(label.low());
+    }
+    return new Request.GetSlots(labelWords.toLongArray(), maskArray, slotBytes, trafficClass);
+  }
+
   static byte[] getShare(Request.Put put, int index) {
     int shareBytes = put.shares().length / put.labels().size();
     return Arrays.copyOfRange(put.shares(), index * shareBytes, (index + 1) * shareBytes);
@@ -87,8 +106,8 @@ final class TestNode {
                   disk,
                   StorageEnvironment.createWriters(WriterThread::new),
                   scheduler,
-                  Runnable::run,
-                  Runnable::run,
+                  this::executeRead,
+                  this::executeRead,
                   (node, request, _, callback) -> sendToPeer(node.name(), request, callback)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -104,6 +123,25 @@ final class TestNode {
     stalledStream = null;
     stalledTasks.forEach(scheduler::execute);
     stalledTasks.clear();
+  }
+
+  /** Blocks the threads that read uncached shares. */
+  void stallReaders() {
+    areReadersStalled = true;
+  }
+
+  void resumeReaders() {
+    areReadersStalled = false;
+    stalledReads.forEach(Runnable::run);
+    stalledReads.clear();
+  }
+
+  private void executeRead(Runnable read) {
+    if (areReadersStalled) {
+      stalledReads.add(read);
+    } else {
+      read.run();
+    }
   }
 
   private void sendToPeer(String name, Request request, Consumer<Response> callback) {

@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
@@ -224,6 +225,11 @@ class PostgresqlIdentityTest {
         .isInstanceOfSatisfying(
             Response.Shares.class,
             reply -> assertThat(reply.shares()).containsExactly(null, intactPut.shares()));
+    Request.GetSlots get = StorageClient.createSlotsGet(labels, 0b101, 1024);
+    var slots = (Response.Slots) client.sendRequest(get);
+    var intactItems = Map.of(intactPut.labels().getFirst(), intactPut.shares());
+    assertThat(slots).isEqualTo(Response.Slots.selectSlots(slots.state(), get, intactItems::get));
+    assertThat(slots.missingItems().cardinality()).isOne();
   }
 
   @Test

@@ -12,12 +12,15 @@ import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.network.EventLoops;
+import com.vadelma.vault.protocol.BufferPut;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.ReplyCodec;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.WireFormat;
 import com.vadelma.vault.provider.ProviderNode;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -28,6 +31,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,6 +80,7 @@ class ProviderNodeTest {
       for (Request request :
           List.of(
               put,
+              StorageClient.createSlotsGet(put.labels(), 1, 1024),
               new Request.Delete(List.of(put.extent())),
               new Request.ListExtents(put.owner()),
               new Request.Repair(put.owner(), put.extent(), List.of()))) {
@@ -142,6 +148,58 @@ class ProviderNodeTest {
       assertThat(lines.getFirst().get("extent").asText()).isEqualTo(put.extent().toString());
       assertThat(lines.getFirst().get("stream").asText()).isEqualTo("data");
       assertThat(lines).map(line -> line.get("time_us").asLong()).isSorted().doesNotContain(0L);
+    }
+  }
+
+  @Test
+  void requestLogHasTheMaskOfEachItem() throws IOException {
+    String name = "p2-n1";
+    try (var _ = startNode(name)) {
+      gateway.call(name, StorageClient.createSlotsGet(List.of(new Label(1, 2)), 0x8001, 48));
+      JsonNode line = Json.MAPPER.readTree(Files.readAllBytes(cluster.getNode(name).requestLog()));
+      assertThat(Stream.of("op", "label", "mask", "slot_bytes", "bytes", "traffic_class"))
+          .map(key -> line.get(key).asText())
+          .containsExactly("get", new Label(1, 2).toString(), "32769", "48", "96", "interactive");
+    }
+  }
+
+  @Test
+  void invalidMaskedGetIsRejectedAndTheConnectionStaysOpen() throws IOException {
+    Request.GetSlots invalidGet = StorageClient.createSlotsGet(List.of(new Label(1, 2)), 1, 48);
+    invalidGet.masks()[0] = 0;
+    try (var _ = startNode(NODE)) {
+      assertThat(((Response.Rejected) gateway.call(NODE, invalidGet)).reason())
+          .isEqualTo("invalid request: the mask of item 0 is zero");
+      assertThat(gateway.call(NODE, new Request.Probe())).isInstanceOf(Response.Done.class);
+    }
+  }
+
+  @Test
+  void putsToAStoppedNodeReleaseTheirBufferAndFailOnTheLoopAfterTheCall() {
+    ByteBuf items = Unpooled.directBuffer().writeZero(1024);
+    var put =
+        new BufferPut(1, new Label(1, 1), List.of(new Label(1, 2)), items, Request.Put.Stream.LOG);
+    // The first waits for the connection, and the second is refused within the reconnect delay.
+    for (int count = 0; count < 2; count++) {
+      var hasReturned = new AtomicBoolean();
+      var isCallbackValid = new CompletableFuture<Boolean>();
+      Consumer<Response> callback =
+          response ->
+              isCallbackValid.complete(
+                  response instanceof Response.Unreachable
+                      && hasReturned.get()
+                      && gateway.getEventLoop().inEventLoop());
+      gateway
+          .getEventLoop()
+          .execute(
+              () -> {
+                gateway
+                    .getTransport()
+                    .sendPut(gateway.getMember("p3-n2"), put, TIMEOUT.toNanos(), callback);
+                hasReturned.set(true);
+              });
+      assertThat(isCallbackValid.join()).isTrue();
+      assertThat(items.refCnt()).isOne();
     }
   }
 

@@ -12,11 +12,16 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.protocol.TrafficClass;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Sends storage requests to a test's own nodes, with the certificate of one of them. */
@@ -49,6 +54,26 @@ final class StorageClient implements AutoCloseable {
         random.nextLong(), labels.getLast(), labels.subList(0, shareCount), shares);
   }
 
+  /** Returns a get that selects {@code mask} of each of {@code labels}. */
+  static Request.GetSlots createSlotsGet(List<Label> labels, int mask, int slotBytes) {
+    long[] labelWords =
+        labels.stream()
+            .sorted()
+            .flatMapToLong(label -> LongStream.of(label.high(), label.low()))
+            .toArray();
+    short[] masks = new short[labels.size()];
+    Arrays.fill(masks, (short) mask);
+    return new Request.GetSlots(labelWords, masks, slotBytes, TrafficClass.INTERACTIVE);
+  }
+
+  EventLoop getEventLoop() {
+    return loops.next();
+  }
+
+  StorageTransport getTransport() {
+    return postgresql.combineWith(transport);
+  }
+
   StorageMember getMember(String name) {
     return members.stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
   }
@@ -58,7 +83,7 @@ final class StorageClient implements AutoCloseable {
   }
 
   CompletableFuture<Response> send(StorageMember node, Request request, Duration timeout) {
-    return postgresql.combineWith(transport).sendAsync(node, request, timeout.toNanos());
+    return getTransport().sendAsync(node, request, timeout.toNanos());
   }
 
   @Override

@@ -25,6 +25,7 @@ public final class MemoryDisk implements Disk {
   private long capacityBytes = Long.MAX_VALUE;
   private long writtenBytes;
   private long readBytes;
+  private long readCount;
   private boolean failsSync;
   private boolean failsReads;
 
@@ -64,6 +65,10 @@ public final class MemoryDisk implements Disk {
   /** Returns the sum of all reads. */
   public long getReadBytes() {
     return readBytes;
+  }
+
+  public long getReadCount() {
+    return readCount;
   }
 
   /** Keeps or drops each sector written since its file's last sync, independently. */
@@ -167,6 +172,7 @@ public final class MemoryDisk implements Disk {
         throw new IOException("Input/output error");
       }
       readBytes += buffer.remaining();
+      readCount++;
       if (position < size) {
         buffer.put(cached, (int) position, Math.min(buffer.remaining(), size - (int) position));
       }
