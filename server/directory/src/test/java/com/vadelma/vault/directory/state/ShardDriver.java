@@ -96,11 +96,13 @@ final class ShardDriver {
   }
 
   CommandResult applyCommand(Command command) {
-    return applyEntry(List.of(command));
+    return applyEntry(1, List.of(command));
   }
 
-  private CommandResult applyEntry(List<Command> commands) {
-    byte[] bytes = LogEntryCodec.encodeLogEntry(new LogEntry(TERM, epoch, sequence++, 1, commands));
+  private CommandResult applyEntry(int elapsedMillis, List<Command> commands) {
+    byte[] bytes =
+        LogEntryCodec.encodeLogEntry(
+            new LogEntry(TERM, epoch, sequence++, elapsedMillis, commands));
     LogEntry entry = LogEntryCodec.decodeLogEntry(bytes);
     CommandResult[] result = {CommandResult.APPLIED};
     long start = System.nanoTime();
@@ -117,7 +119,11 @@ final class ShardDriver {
     epoch++;
     sequence = 0;
     openExtent = null;
-    applyEntry(List.of());
+    applyEntry(1, List.of());
+  }
+
+  void advanceClock(int elapsedMillis) {
+    applyEntry(elapsedMillis, List.of());
   }
 
   byte[] drawBytes(int length) {
