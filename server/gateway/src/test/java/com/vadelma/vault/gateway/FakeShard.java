@@ -56,14 +56,25 @@ final class FakeShard implements Shard {
     }
 
     synchronized Outcome applyOperation(Operation operation) {
-      if (operation instanceof Operation.Store store && store.idempotencyKey() != null) {
-        FirstResult first = firstResults.get(store.idempotencyKey().withoutFingerprint());
-        if (first != null) {
-          return first.fingerprint() == store.idempotencyKey().fingerprint()
-              ? first.outcome()
-              : new Outcome.IdempotencyConflict();
-        }
+      if (!(operation instanceof Operation.Write write) || write.idempotencyKey() == null) {
+        return executeOperation(operation);
       }
+      IdempotencyKey key = write.idempotencyKey();
+      FirstResult first = firstResults.get(key.withoutFingerprint());
+      if (first == null) {
+        Outcome outcome = executeOperation(operation);
+        firstResults.put(key.withoutFingerprint(), new FirstResult(key.fingerprint(), outcome));
+        return outcome;
+      }
+      if (first.fingerprint() != key.fingerprint()) {
+        return new Outcome.IdempotencyConflict();
+      }
+      return first.outcome() instanceof Outcome.Stored stored
+          ? new Outcome.Stored(stored.version(), stored.created(), WriteEffect.REPEATED)
+          : first.outcome();
+    }
+
+    private Outcome executeOperation(Operation operation) {
       Outcome.Found record = records.get(operation.tag());
       long version = record == null ? Precondition.ABSENT : record.version();
       boolean unmatched = operation.precondition().passesIfNoneMatch(version);
@@ -88,15 +99,7 @@ final class FakeShard implements Shard {
       records.put(
           store.tag(),
           new Outcome.Found(++lastVersion, store.id(), store.body(), store.mediaType()));
-      var outcome = new Outcome.Stored(lastVersion, created);
-      if (store.idempotencyKey() != null) {
-        firstResults.put(
-            store.idempotencyKey().withoutFingerprint(),
-            new FirstResult(
-                store.idempotencyKey().fingerprint(),
-                new Outcome.Stored(lastVersion, created, WriteEffect.REPEATED)));
-      }
-      return outcome;
+      return new Outcome.Stored(lastVersion, created);
     }
   }
 

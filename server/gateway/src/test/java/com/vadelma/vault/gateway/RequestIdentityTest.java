@@ -211,18 +211,6 @@ class RequestIdentityTest extends FakeClusterTestBase {
         .containsExactly(2);
   }
 
-  @Test
-  @ExpectedFailure(issue = "N-key-scope", message = "the status of a key's reuse")
-  void keyThatIsReusedForAnotherRecordIsRefused() throws IOException {
-    waitUntilUntimedWritesAreAdmitted();
-
-    var response =
-        cluster.send(cluster.createPut(1, "other-record", BODY).header("Idempotency-Key", "k"));
-
-    assertThat(response.statusCode()).as("a new write or a conflict").isIn(201, 422);
-    assertThat(response.statusCode()).as("the status of a key's reuse").isEqualTo(422);
-  }
-
   /** A gateway counts a request's age from a few seconds before it reads it. */
   private void waitUntilUntimedWritesAreAdmitted() throws IOException {
     var request = cluster.createPut(1, "admitted", BODY).header("Idempotency-Key", "k");

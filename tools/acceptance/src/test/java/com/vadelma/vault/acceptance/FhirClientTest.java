@@ -239,6 +239,11 @@ class FhirClientTest {
     byte[] otherBody = "{\"resourceType\":\"Basic\",\"language\":\"fi\"}".getBytes(UTF_8);
     assertThatThrownBy(() -> cluster.client.call(create.withBody(otherBody)))
         .hasMessageStartingWith("status 422");
+    ApiRequest otherType =
+        ApiRequest.of("POST", "/fhir/Flag")
+            .withHeader("Idempotency-Key", "fhir-create")
+            .withBody("{\"resourceType\":\"Flag\"}".getBytes(UTF_8));
+    assertThatThrownBy(() -> cluster.client.call(otherType)).hasMessageStartingWith("status 422");
   }
 
   @Test

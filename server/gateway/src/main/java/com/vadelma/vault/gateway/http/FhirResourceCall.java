@@ -136,7 +136,9 @@ final class FhirResourceCall extends RecordCall {
    */
   private void createKeyedResource(byte[] body, FhirWrite reserved, Exchange exchange) {
     String derivedId = deriveId(NO_ID, resourceId.getBytes(UTF_8), reserved.undatedRecord());
+    // The scope omits the type, so that a create of another type conflicts too.
     reserveIdempotencyKey(
+        (target.idPrefix() + resourceId).getBytes(UTF_8),
         reserved.record(),
         exchange,
         () -> {

@@ -215,7 +215,7 @@ class RecordCall extends ApiCall {
     Operation operation =
         action == Action.DELETE
             ? new Operation.Delete(
-                recordTag, precondition, computeIdempotencyKey(Reply.NO_BODY, false), deadline)
+                recordTag, precondition, computeIdempotencyKey(id, Reply.NO_BODY, false), deadline)
             : new Operation.Fetch(
                 recordTag,
                 precondition,
@@ -263,24 +263,43 @@ class RecordCall extends ApiCall {
   }
 
   /**
-   * Records the idempotency key of a store of {@code body} without changing the record, and runs
-   * {@code action}. Answers the request instead if the key has another result.
+   * Records the idempotency key of a store of {@code body} without changing a record, and runs
+   * {@code action}. Answers the request instead if the key has another result. The key is recorded
+   * for the record id {@code scopeId}, and then for the request's id, under which a gateway of
+   * 0.3.0 may have stored the first attempt.
    *
-   * <p>A gateway of 0.3.0 would answer a repetition with the failed condition of that reservation.
-   * So while one is a member, this makes the store itself, as that gateway does.
+   * <p>Such a gateway would answer a repetition with the failed condition of the second
+   * reservation. So while one is a member, this makes the store itself, as that gateway does.
    */
-  final void reserveIdempotencyKey(byte[] body, Exchange exchange, Runnable action) {
+  final void reserveIdempotencyKey(
+      byte[] scopeId, byte[] body, Exchange exchange, Runnable action) {
+    routeReservation(
+        createReservation(scopeId, body),
+        exchange,
+        () ->
+            routeReservation(
+                context.getRouter().hasOlderPeer()
+                    ? createStore(body, true)
+                    : createReservation(id, body),
+                exchange,
+                action));
+  }
+
+  /** Returns a delete whose condition cannot hold. */
+  private Operation createReservation(byte[] scopeId, byte[] body) {
     long[] anyVersion = {Precondition.ANY_VERSION};
-    var impossibleDelete =
-        new Operation.Delete(
-            Objects.requireNonNull(tag),
-            new Precondition(anyVersion, anyVersion),
-            computeIdempotencyKey(body, true),
-            deadline);
+    return new Operation.Delete(
+        context.getLocator().computeTag(scopeId),
+        new Precondition(anyVersion, anyVersion),
+        computeIdempotencyKey(scopeId, body, true),
+        deadline);
+  }
+
+  private void routeReservation(Operation reservation, Exchange exchange, Runnable action) {
     context
         .getRouter()
         .routeOperation(
-            context.getRouter().hasOlderPeer() ? createStore(body, true) : impossibleDelete,
+            reservation,
             outcome -> {
               if (outcome instanceof Outcome.PreconditionFailed) {
                 action.run();
@@ -317,17 +336,19 @@ class RecordCall extends ApiCall {
   }
 
   private Operation.Store createStore(byte[] body, boolean hashesMediaType) {
-    IdempotencyKey key = computeIdempotencyKey(body, hashesMediaType);
+    IdempotencyKey key = computeIdempotencyKey(id, body, hashesMediaType);
     return new Operation.Store(
         Objects.requireNonNull(tag), precondition, key, id, body, mediaType, deadline);
   }
 
-  private @Nullable IdempotencyKey computeIdempotencyKey(byte[] body, boolean hashesMediaType) {
+  private @Nullable IdempotencyKey computeIdempotencyKey(
+      byte[] scopeId, byte[] body, boolean hashesMediaType) {
     if (head.idempotencyKey == null) {
       return null;
     }
     KeyedHash hash = context.getIdempotencyHash();
-    ByteBuffer key = hash.computeHash(encodeText(callerName), id, encodeText(head.idempotencyKey));
+    ByteBuffer key =
+        hash.computeHash(encodeText(callerName), scopeId, encodeText(head.idempotencyKey));
     return new IdempotencyKey(
         key.getLong(), key.getInt(), computeFingerprint(body, hashesMediaType));
   }
