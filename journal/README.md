@@ -85,6 +85,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [The client's transport](client-transport.md)
 - [Request forwarding and the memory of a gateway](request-forwarding.md)
 - [Damaged imports and incomplete exports](import-export-integrity.md)
+- [Which record an imported resource stands for](import-identity.md)
 - [Deployment and membership](deployment-and-membership.md)
 - [Certificate revocation](certificate-revocation.md)
 - [Upgrading from 0.1.0](upgrades.md)

@@ -16,6 +16,9 @@ public final class FhirNames {
   public static final String ID_RULE =
       "1 to 64 ASCII letters, digits, hyphens and periods, and neither '.' nor '..'";
 
+  /** The name in a hospital's base URL, which starts the ids of its records. */
+  public static final String TENANT_REGEX = "[a-z0-9][a-z0-9-]{0,62}";
+
   private static final Set<String> RESOURCE_TYPE_SET = Set.copyOf(RESOURCE_TYPES);
 
   /** FHIR allows "." and "..", but clients remove such segments from a URL (RFC 3986, 5.2.4). */

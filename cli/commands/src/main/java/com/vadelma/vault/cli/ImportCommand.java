@@ -2,7 +2,9 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.BulkClient;
 import com.vadelma.vault.cli.transfer.BundleMode;
+import com.vadelma.vault.cli.transfer.ImportOptions;
 import com.vadelma.vault.cli.transfer.Importer;
+import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,9 +20,10 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = {
       "Store FHIR resources from NDJSON, Bundles or JSON, or the records of an export.",
-      "The id is resourceType/id, and of resources with the same id the last one wins. A Bundle's"
-          + " DELETE entries are applied. A bad resource is reported and skipped, and makes the"
-          + " exit code 1. So is a whole file that fails its checksum."
+      "The id is resourceType/id, and of resources with the same id the newest wins. A Bundle's"
+          + " DELETE entries are applied, and its POST entries replace no record. A bad resource is"
+          + " reported and skipped, and makes the exit code 1. So is a whole file that fails its"
+          + " checksum."
     })
 final class ImportCommand implements Callable<Integer> {
   @Parameters(
@@ -45,8 +48,13 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--id-prefix",
       paramLabel = "PREFIX",
-      description = "Prepend PREFIX, such as north/, to every id.")
+      description = "Prepend PREFIX, such as north/, to every id that lacks it.")
   private String idPrefix = "";
+
+  @Option(
+      names = "--byte-prefixes",
+      description = "Accept an --id-prefix that does not end with a separator such as '/'.")
+  private boolean acceptsBytePrefix;
 
   @Option(
       names = "--max-messages",
@@ -62,12 +70,23 @@ final class ImportCommand implements Callable<Integer> {
               + " entries. The default, 'auto', rejects an NDJSON line that could mean either.")
   private BundleMode bundleMode = BundleMode.AUTO;
 
+  @Option(
+      names = "--new-ids",
+      description =
+          "Give new ids to the resources that Bundles create, update the references to them, and"
+              + " print the ids. For senders whose ids are local to one Bundle.")
+  private boolean assignsIds;
+
   @Mixin private PrivateKeyOption privateKey = new PrivateKeyOption();
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Override
   public Integer call() throws IOException {
+    if (!acceptsBytePrefix) {
+      ImportOptions.checkSeparator(idPrefix);
+    }
     ClientConfig config = cluster.readClientConfig();
+    var options = new ImportOptions(idPrefix, bundleMode, assignsIds, config.getGatewayUrls());
     try (var client = new BulkClient(config)) {
       var importer =
           new Importer(
@@ -77,8 +96,9 @@ final class ImportCommand implements Callable<Integer> {
               System.err);
       importer.setResumeListener(client::awaitEarlierRun);
       importer.setWriteLifetime(client::getWriteLifetime);
-      importer.setBundleMode(bundleMode);
-      importer.setIdPrefix(idPrefix);
+      importer.setReader(id -> client.submitOperation(vault -> vault.getAsync(id)));
+      importer.setOptions(options);
+      importer.setNewIdListener(StandardStreams::printJsonLine);
       importer.setMaxMessageCount(maxMessageCount);
       importer.setBackupKeys(privateKey.readKeys());
       return importer.importFiles(files, resumeFile) == 0 ? ExitCode.OK : ExitCode.FAILURE;

@@ -227,14 +227,20 @@ class BulkCommandsTest {
     String etag = cluster.client.put("conditions/Basic/1", "current".getBytes(UTF_8)).etag();
     String conditionalCreate = "'ifNoneExist':'identifier=urn:example|7'";
 
-    importEntry("1", conditionalCreate).assertSuccess();
+    assertThat(importEntry("1", conditionalCreate).assertExitCode(1).errorText())
+        .contains("lacks the identifier");
     importEntry("1", "'ifNoneMatch':'*'").assertExitCode(1);
     assertThat(cluster.client.get("conditions/Basic/1").orElseThrow().etag()).isEqualTo(etag);
     String ifMatch = "'ifMatch':'W/" + etag.replace("\"", "\\\"") + "'";
     importEntry("1", ifMatch).assertSuccess();
     importEntry("1", ifMatch).assertExitCode(1);
     importEntry("2", conditionalCreate).assertSuccess();
-    assertThat(cluster.client.get("conditions/Basic/2")).isPresent();
+    String createdEtag = cluster.client.getEtag("conditions/Basic/2").orElseThrow();
+    importEntry("2", conditionalCreate).assertSuccess();
+    assertThat(cluster.client.getEtag("conditions/Basic/2")).hasValue(createdEtag);
+    importEntry("2", "'method':'PUT','url':'Basic?identifier=7'").assertSuccess();
+    assertThat(cluster.client.getEtag("conditions/Basic/2").orElseThrow())
+        .isNotEqualTo(createdEtag);
 
     String envelope = "{\"id\":\"conditions/scan\",\"media_type\":\"%s\",\"body_base64\":\"\"}\n";
     byte[] lines =
@@ -327,13 +333,7 @@ class BulkCommandsTest {
   @Test
   void delayedStoreHasNoEffectAfterItsClientIsClosed() throws IOException {
     var record =
-        new RecordLine(
-            "overtaken",
-            new byte[10_000],
-            null,
-            null,
-            false,
-            new EntryCondition(WriteOptions.UNCONDITIONAL, false));
+        new RecordLine("overtaken", new byte[10_000], null, null, false, EntryCondition.NONE, null);
     ClientConfig direct = ClientConfig.readClusterFile(cluster.nodes.getClusterFile());
     try (var proxy = new BufferingProxy(direct.getGatewayUrls().getFirst())) {
       var config = new ClientConfig(List.of(proxy.getUrl()), direct.getCaFile(), direct.getToken());

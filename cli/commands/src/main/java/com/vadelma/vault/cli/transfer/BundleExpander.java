@@ -1,9 +1,11 @@
 package com.vadelma.vault.cli.transfer;
 
+import com.vadelma.vault.cli.transfer.InputFile.Role;
+import com.vadelma.vault.common.FhirResourceState;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -16,27 +18,25 @@ final class BundleExpander {
    */
   private static final Set<String> UNIT_TYPES = Set.of("document", "message");
 
-  /** The keys of a bulk export's manifest, and those of a line of its client's log. */
-  private static final List<Set<String>> METADATA_KEYS =
-      List.of(Set.of("transactionTime", "output"), Set.of("exportId", "eventId"));
-
-  private static final Pattern REFERENCE =
-      Pattern.compile("(?:[^?]*/)?(?<type>[A-Z][A-Za-z]*)/(?<id>[^/?]+)");
-  private static final Pattern OPERATION_URL =
-      Pattern.compile("(?:[^?]*/)?(?:\\$|%24|_(?:search|history)(?:[/?]|$))");
-  private static final String UUID_PREFIX = "urn:uuid:";
+  private static final Pattern SUBSET_PARAMETER =
+      Pattern.compile("[?&](?:_elements(?::\\w+)?=[^&]|_summary=(?:true|text|data))");
+  private static final String OUTCOME_TYPE = "OperationOutcome";
 
   private final InputParser.Listener listener;
+  private final ImportOptions options;
+  private final EntryParser entryParser;
+  private final InputFile file;
 
-  private final BundleMode mode;
-  private final boolean hasNdjsonName;
-  private final boolean isInDeletedDirectory;
-
-  BundleExpander(InputParser.Listener listener, BundleMode mode, InputFile file) {
+  BundleExpander(InputParser.Listener listener, ImportOptions options, InputFile file) {
     this.listener = listener;
-    this.mode = mode;
-    hasNdjsonName = file.hasNdjsonName();
-    isInDeletedDirectory = file.isInDeletedDirectory();
+    this.options = options;
+    entryParser = new EntryParser(options);
+    this.file = file;
+  }
+
+  /** Returns false if {@link #expandValue} would, for a line that parses as {@code record}. */
+  boolean mayExpand(RecordLine record) {
+    return record.hasBundleId() || file.role() == Role.ERRORS;
   }
 
   /**
@@ -48,15 +48,19 @@ final class BundleExpander {
   boolean expandValue(JsonSlice value, boolean isLine) throws IOException, BadLineException {
     JsonSlice.Fields fields = value.readFields();
     String resourceType = fields.readText(RecordLine.TYPE_KEY);
-    if (!resourceType.equals(RecordLine.BUNDLE_TYPE)) {
-      return resourceType.isEmpty()
-          && METADATA_KEYS.stream().anyMatch(fields.values().keySet()::containsAll);
+    if (resourceType.equals(OUTCOME_TYPE) && file.role() == Role.ERRORS) {
+      checkOutcome(fields);
+      return true;
     }
+    if (!resourceType.equals(RecordLine.BUNDLE_TYPE)) {
+      return BulkManifest.isMetadata(fields);
+    }
+    BundleMode mode = options.bundleMode();
     String type = fields.readText("type");
     boolean mayBeRecord = isLine && mode == BundleMode.AUTO;
     if (mode == BundleMode.KEEP
         || UNIT_TYPES.contains(type)
-        || (mayBeRecord && hasNdjsonName && (type.equals("collection") || type.isEmpty()))) {
+        || (mayBeRecord && file.hasNdjsonName() && (type.equals("collection") || type.isEmpty()))) {
       return false;
     }
     // Releases before 0.3.0 exported a stored Bundle as such a line.
@@ -74,20 +78,85 @@ final class BundleExpander {
     if (!entries.isArray() && !entries.isAbsent()) {
       throw new BadLineException("the value of the Bundle's 'entry' must be an array");
     }
-    for (JsonSlice entry : entries.readElements()) {
-      // The JSON parser also counts a bare CR, which does not end a line of NDJSON.
-      long lineNumber = isLine ? value.lineNumber() : entry.lineNumber();
-      try {
-        listener.acceptRecord(lineNumber, false, parseEntry(entry.readFields()));
-      } catch (BadLineException e) {
-        listener.acceptRejection(lineNumber, false, e);
-      }
-    }
+    listener.acceptBundle(type, parseEntries(value, fields, isLine));
     return true;
   }
 
+  private List<BundleEntry> parseEntries(JsonSlice value, JsonSlice.Fields bundle, boolean isLine)
+      throws BadLineException {
+    List<JsonSlice> entries = bundle.getValue("entry").readElements();
+    var assigner = options.assignsIds() ? new IdAssigner(value, entries) : new IdAssigner();
+    boolean isSubset = isSubset(bundle);
+    var parsed = new ArrayList<BundleEntry>();
+    for (int index = 0; index < entries.size(); index++) {
+      // The JSON parser also counts a bare CR, which does not end a line of NDJSON.
+      long lineNumber = isLine ? value.lineNumber() : entries.get(index).lineNumber();
+      try {
+        JsonSlice.Fields entry = entries.get(index).readFields();
+        JsonSlice resource = entry.getValue("resource");
+        if (isServerOutcome(entry, bundle)) {
+          checkOutcome(resource.readFields());
+          continue;
+        }
+        byte[] body = assigner.rewriteResource(index, resource);
+        RecordLine record = entryParser.parseEntry(entry, body, assigner.hasNewId(index));
+        if (isSubset && record.getMeta().state() == FhirResourceState.COMPLETE) {
+          throw new BadLineException(
+              "the Bundle is SUBSETTED or the result of a search with _summary or _elements, so"
+                  + " this resource may lack elements; search without them");
+        }
+        parsed.add(
+            new BundleEntry(
+                lineNumber,
+                entry.readText("fullUrl"),
+                assigner.hasNewId(index),
+                record.interpretMeta(),
+                null));
+      } catch (BadLineException e) {
+        parsed.add(new BundleEntry(lineNumber, "", false, null, e));
+      }
+    }
+    return parsed;
+  }
+
+  /** FHIR only recommends that a server tag each resource from which it has removed elements. */
+  private static boolean isSubset(JsonSlice.Fields bundle) throws BadLineException {
+    for (JsonSlice element : bundle.getValue("link").readElements()) {
+      JsonSlice.Fields link = element.readFields();
+      if (link.readText("relation").equals("self")
+          && SUBSET_PARAMETER.matcher(link.readText("url")).find()) {
+        return true;
+      }
+    }
+    return bundle.getValue("meta").readMeta().state() == FhirResourceState.SUBSETTED;
+  }
+
+  /** Returns whether the entry holds a server's remarks on a search or a request. */
+  private static boolean isServerOutcome(JsonSlice.Fields entry, JsonSlice.Fields bundle)
+      throws BadLineException {
+    String searchMode = entry.getValue("search").readFields().readText("mode");
+    return (searchMode.equals("outcome")
+            || !entry.getValue("response").isAbsentOrNull()
+            || (searchMode.isEmpty() && bundle.readText("type").equals("searchset")))
+        && entry
+            .getValue("resource")
+            .readFields()
+            .readText(RecordLine.TYPE_KEY)
+            .equals(OUTCOME_TYPE);
+  }
+
+  private static void checkOutcome(JsonSlice.Fields outcome) throws BadLineException {
+    for (JsonSlice issue : outcome.getValue("issue").readElements()) {
+      if (List.of("error", "fatal").contains(issue.readFields().readText("severity"))) {
+        throw new BadLineException(
+            "this OperationOutcome reports an error of the source server, so resources may be"
+                + " missing; read it, and fetch them again");
+      }
+    }
+  }
+
   private boolean isBulkDeletion(JsonSlice.Fields bundle) throws BadLineException {
-    if (!isInDeletedDirectory || !bundle.readText("type").equals("transaction")) {
+    if (file.role() != Role.DELETIONS || !bundle.readText("type").equals("transaction")) {
       return false;
     }
     for (JsonSlice entry : bundle.getValue("entry").readElements()) {
@@ -97,48 +166,5 @@ final class BundleExpander {
       }
     }
     return true;
-  }
-
-  private static RecordLine parseEntry(JsonSlice.Fields entry) throws BadLineException {
-    JsonSlice.Fields request = entry.getValue("request").readFields();
-    if (OPERATION_URL.matcher(request.readText("url")).lookingAt()) {
-      throw new BadLineException(
-          "the Bundle entry's 'url' names an operation, a search or a history; remove the entry");
-    }
-    RecordLine record = parseWrite(entry, request);
-    return record.withCondition(EntryCondition.parseRequest(request, record));
-  }
-
-  private static RecordLine parseWrite(JsonSlice.Fields entry, JsonSlice.Fields request)
-      throws BadLineException {
-    String method = request.readText("method");
-    Matcher reference = REFERENCE.matcher(request.readText("url"));
-    String targetId =
-        reference.matches() ? reference.group("type") + "/" + reference.group("id") : null;
-    if (method.equals("DELETE") && targetId != null) {
-      return RecordLine.ofDeletion(targetId);
-    }
-    if (!List.of("", "POST", "PUT").contains(method) || entry.getValue("resource").isAbsent()) {
-      throw new BadLineException(
-          "the Bundle entry is neither a whole resource with the method PUT or POST, nor DELETE"
-              + " Type/id; correct its 'request', or remove it");
-    }
-    String fullUrl = entry.readText("fullUrl");
-    String uuid = fullUrl.startsWith(UUID_PREFIX) ? fullUrl.substring(UUID_PREFIX.length()) : "";
-    JsonSlice resource = entry.getValue("resource");
-    // In a POST to BASE/Type, the last segment of BASE can look like a type.
-    boolean hasIdInUrl =
-        targetId != null
-            && (method.equals("PUT")
-                || reference
-                    .group("type")
-                    .equals(resource.readFields().readText(RecordLine.TYPE_KEY)));
-    RecordLine record =
-        RecordLine.parseResource(resource.copyBytes(), hasIdInUrl ? reference.group("id") : uuid);
-    if (method.equals("PUT") && targetId != null && !targetId.equals(record.id())) {
-      throw new BadLineException(
-          "the Bundle entry's 'url' and its resource differ in type or id; correct one of them");
-    }
-    return record;
   }
 }

@@ -65,6 +65,17 @@ final class ImportInput {
     }
   }
 
+  /** Returns the plain bytes of a file that is not encrypted, without any check. */
+  static InputStream openUnverified(InputFile file) throws IOException {
+    InputStream stored = Files.newInputStream(file.path());
+    try {
+      return new ImportInput(file, BackupKeys.NONE).decodeContent(stored);
+    } catch (IOException e) {
+      stored.close();
+      throw e;
+    }
+  }
+
   /** Recognizes gzip also if one byte of its magic number is damaged; no JSON text has either. */
   private boolean isGzip(PushbackInputStream input) throws IOException {
     byte[] start = input.readNBytes(GZIP_MAGIC.length);

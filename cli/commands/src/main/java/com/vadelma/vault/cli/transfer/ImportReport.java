@@ -14,6 +14,10 @@ final class ImportReport {
     this.maxMessageCount = maxMessageCount;
   }
 
+  long getMessageCount() {
+    return messageCount;
+  }
+
   void printMessage(String location, String message) {
     messageCount++;
     if (messageCount <= maxMessageCount) {

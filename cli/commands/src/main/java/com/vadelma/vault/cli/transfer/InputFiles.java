@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli.transfer;
 
+import com.vadelma.vault.cli.transfer.InputFile.Role;
 import com.vadelma.vault.common.ConfigException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,9 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
@@ -36,6 +40,7 @@ final class InputFiles implements Closeable {
   final Map<Path, ExportManifest> manifestsByDirectory = new LinkedHashMap<>();
   private final List<FileSystem> archives = new ArrayList<>();
   private final @Nullable Path resumeFile;
+  private int argumentIndex = -1;
 
   /** {@code resumeFile} is not an input, even if an input directory contains it. */
   InputFiles(@Nullable Path resumeFile) {
@@ -44,6 +49,7 @@ final class InputFiles implements Closeable {
 
   /** Throws ConfigException if {@code argument} has no data, or belongs to an unfinished export. */
   void addArgument(Path argument) throws IOException {
+    argumentIndex++;
     if (Files.isDirectory(argument)) {
       addTree(argument, argument);
       return;
@@ -85,7 +91,13 @@ final class InputFiles implements Closeable {
   private void addTree(Path argument, Path root) throws IOException {
     int previousCount = files.size();
     try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file : paths.filter(path -> !Files.isDirectory(path)).sorted().toList()) {
+      Stream<Path> sortedFiles =
+          paths
+              .filter(path -> !Files.isDirectory(path))
+              .map(path -> Map.entry(FileOrder.createSortKey(root.relativize(path)), path))
+              .sorted(Map.Entry.comparingByKey())
+              .map(Map.Entry::getValue);
+      for (Path file : sortedFiles.toList()) {
         if (isResumeFile(file)) {
           continue;
         }
@@ -124,11 +136,46 @@ final class InputFiles implements Closeable {
       }
       if (ExportManifest.isPartName(location)
           && Files.exists(directory.resolve(ExportManifest.FILE_NAME))) {
-        files.add(new InputFile(file, true, readManifest(directory).findSha256(location)));
+        ExportManifest manifest = readManifest(directory);
+        long startMicros = VersionTable.parseTime(Objects.toString(manifest.startTime(), ""));
+        files.add(
+            new InputFile(
+                file, true, manifest.findSha256(location), argumentIndex, Role.DATA, startMicros));
         return;
       }
     }
-    files.add(new InputFile(file, false, null));
+    files.add(
+        new InputFile(
+            file, false, null, argumentIndex, InputFile.findRole(file), VersionTable.NO_TIME));
+  }
+
+  /**
+   * Removes each file that another input names with fewer symbolic links. Export tools link the
+   * files of all exports into one directory, and a link's name does not show its target's age.
+   */
+  void removeLinkedDuplicates() throws IOException {
+    var filesByRealPath = new HashMap<Path, List<InputFile>>();
+    for (InputFile file : files) {
+      if (!file.isZipMember() && !file.isStandardInput() && Files.isRegularFile(file.path())) {
+        filesByRealPath.computeIfAbsent(file.path().toRealPath(), _ -> new ArrayList<>()).add(file);
+      }
+    }
+    var duplicates = new HashSet<InputFile>();
+    for (List<InputFile> aliases : filesByRealPath.values()) {
+      if (aliases.size() > 1) {
+        int minLinkCount = aliases.stream().mapToInt(InputFiles::countLinks).min().orElseThrow();
+        aliases.stream().filter(file -> countLinks(file) > minLinkCount).forEach(duplicates::add);
+      }
+    }
+    files.removeAll(duplicates);
+  }
+
+  private static int countLinks(InputFile file) {
+    int linkCount = 0;
+    for (Path path = file.path().toAbsolutePath(); path != null; path = path.getParent()) {
+      linkCount += Files.isSymbolicLink(path) ? 1 : 0;
+    }
+    return linkCount;
   }
 
   private ExportManifest readManifest(Path directory) throws IOException {

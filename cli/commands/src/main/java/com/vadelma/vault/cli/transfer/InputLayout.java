@@ -29,8 +29,7 @@ enum InputLayout {
                 .setInputStream(new TeeInputStream(input, inspected))
                 .setMaxCount(2L * LineReader.MAX_LINE_BYTES)
                 .get());
-    boolean hasNdjsonSuffix =
-        file.hasNdjsonName() && !file.path().equals(StandardStreams.STANDARD_INPUT);
+    boolean hasNdjsonSuffix = file.hasNdjsonName() && !file.isStandardInput();
     byte[] firstLine;
     try {
       firstLine = readNonBlankLine(reader);
@@ -119,8 +118,7 @@ enum InputLayout {
   /** Returns whether {@code line} is exactly one JSON object. */
   static boolean isObject(byte[] line) {
     try {
-      return startsWith(line, '{')
-          && new JsonSlice(line, 0, line.length, 1).readValues().size() == 1;
+      return startsWith(line, '{') && JsonSlice.ofBytes(line).readValues().size() == 1;
     } catch (BadLineException _) {
       return false;
     }

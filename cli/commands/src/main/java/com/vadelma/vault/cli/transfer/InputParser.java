@@ -27,6 +27,9 @@ final class InputParser {
     /** {@code endsLine} is false if more records may start on the same line. */
     void acceptRecord(long lineNumber, boolean endsLine, RecordLine record) throws IOException;
 
+    /** More records may start on the line of the last entry. */
+    void acceptBundle(String type, List<BundleEntry> entries) throws IOException;
+
     /** {@code lineNumber} is 0 for the whole input. */
     void acceptRejection(long lineNumber, boolean endsLine, BadLineException cause)
         throws IOException;
@@ -37,6 +40,12 @@ final class InputParser {
   private final boolean expandsBundles;
   private final InputFile file;
 
+  /** Whether the input is known to be an export of a vault, whose lines are stored as they are. */
+  private final boolean holdsStoredRecords;
+
+  /** Whether the current line belongs to an export with {@link StreamMarkers}. */
+  private boolean isInMarkedExport;
+
   /** Whether the last line of NDJSON ended where a nested value can follow. */
   private boolean isInsideValue;
 
@@ -46,11 +55,12 @@ final class InputParser {
   /** A line after such a line. Only the next one shows whether it is a nested value. */
   private @Nullable JsonSlice heldLine;
 
-  InputParser(InputFile file, BundleMode bundleMode, Listener listener) {
+  InputParser(InputFile file, ImportOptions options, Listener listener) {
     expandsBundles = !file.isExportPart();
     this.file = file;
     this.listener = listener;
-    expander = new BundleExpander(listener, bundleMode, file);
+    expander = new BundleExpander(listener, options, file);
+    holdsStoredRecords = file.isExportPart() || options.bundleMode() == BundleMode.KEEP;
   }
 
   /** Reads {@code source} to its end, and throws only what the listener throws. */
@@ -95,11 +105,25 @@ final class InputParser {
   private void parseValue(JsonSlice value, boolean isLine) throws IOException {
     try {
       if (!expander.expandValue(value, isLine)) {
-        listener.acceptRecord(value.lineNumber(), false, RecordLine.parseLine(value.copyBytes()));
+        listener.acceptRecord(
+            value.lineNumber(), false, interpretRecord(RecordLine.parseLine(value.copyBytes())));
       }
     } catch (BadLineException e) {
       listener.acceptRejection(value.lineNumber(), false, e);
     }
+  }
+
+  private RecordLine interpretRecord(RecordLine record) throws BadLineException {
+    if (holdsStoredRecords || isInMarkedExport || record.isEnvelope()) {
+      return record;
+    }
+    RecordLine write = record.interpretMeta();
+    if (file.role() == InputFile.Role.DELETIONS && !write.isDeletion()) {
+      throw new BadLineException(
+          "the file is among a bulk export's deleted files, but this is a resource and no DELETE"
+              + " entry; to store it, move the file");
+    }
+    return write;
   }
 
   private static InputStream prependBytes(byte[] bytes, InputStream rest) {
@@ -116,7 +140,7 @@ final class InputParser {
           "it is a JSON document of over %d MiB; split it, or convert it to NDJSON, which has no limit"
               .formatted(MAX_DOCUMENT_BYTES >> 20));
     }
-    return new JsonSlice(bytes, 0, bytes.length, 1).readValues();
+    return JsonSlice.ofBytes(bytes).readValues();
   }
 
   private void parseLines(LineReader reader) throws IOException {
@@ -162,7 +186,8 @@ final class InputParser {
         line = StreamMarkers.removeStartMarker(line);
         isInsideValue = false;
       }
-      if (startsExport || lastExportLine != null) {
+      isInMarkedExport = startsExport || lastExportLine != null;
+      if (isInMarkedExport) {
         lastExportLine = reader.endsWithCarriageReturn() ? null : line;
       }
       var slice = new JsonSlice(line, 0, line.length, lineNumber);
@@ -216,8 +241,8 @@ final class InputParser {
         throw notRecord;
       }
       mayBeInsideContainer = false;
-      if (!expandsBundles || !record.hasBundleId() || !expander.expandValue(line, true)) {
-        listener.acceptRecord(line.lineNumber(), true, record);
+      if (!expandsBundles || !expander.mayExpand(record) || !expander.expandValue(line, true)) {
+        listener.acceptRecord(line.lineNumber(), true, interpretRecord(record));
       }
     } catch (BadLineException e) {
       rejectLine(line, e);

@@ -11,13 +11,16 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.vadelma.vault.common.UntrustedJsonFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +45,7 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
 
     /** Returns an empty string unless the value of {@code key} is a string. */
     String readText(String key) throws BadLineException {
-      return getValue(key)
-          .parseWith(parser -> Objects.requireNonNullElse(parser.nextTextValue(), ""));
+      return getValue(key).readText();
     }
   }
 
@@ -52,6 +54,10 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
         new JsonFactoryBuilder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(CONSTRAINTS));
+  }
+
+  static JsonSlice ofBytes(byte[] bytes) {
+    return new JsonSlice(bytes, 0, bytes.length, 1);
   }
 
   byte[] copyBytes() {
@@ -81,6 +87,47 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
     return parseWith(parser -> readSlicesUntil(parser, null));
   }
 
+  /** Returns an empty string unless this is a string. */
+  String readText() throws BadLineException {
+    return isAbsent()
+        ? ""
+        : parseWith(parser -> Objects.requireNonNullElse(parser.nextTextValue(), ""));
+  }
+
+  /** Reads this as the value of a resource's {@code meta}. */
+  ResourceMeta readMeta() throws BadLineException {
+    return parseWith(
+        parser -> parser.nextToken() == null ? ResourceMeta.ABSENT : ResourceMeta.readMeta(parser));
+  }
+
+  /** Returns the strings that are the value of one of {@code keys}, at any depth. */
+  List<JsonSlice> findStrings(Set<String> keys) throws BadLineException {
+    return parseWith(
+        parser -> {
+          var strings = new ArrayList<JsonSlice>();
+          for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+            if (token == JsonToken.VALUE_STRING
+                && keys.contains(Objects.toString(parser.currentName(), ""))) {
+              strings.add(readSlice(parser));
+            }
+          }
+          return strings;
+        });
+  }
+
+  /** Returns the SHA-256 of the tokens, which white space and the form of escapes do not change. */
+  byte[] computeDigest() throws BadLineException {
+    return parseWith(
+        parser -> {
+          MessageDigest digest = DigestUtils.getSha256Digest();
+          for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+            String text = parser.getText();
+            DigestUtils.updateDigest(digest, token.id() + " " + text.length() + " " + text);
+          }
+          return digest.digest();
+        });
+  }
+
   /** Returns the elements of an array; none for any other value. */
   List<JsonSlice> readElements() throws BadLineException {
     return parseWith(
@@ -92,6 +139,9 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
 
   /** Returns the fields of an object; none for any other value. */
   Fields readFields() throws BadLineException {
+    if (isAbsent()) {
+      return new Fields(Map.of());
+    }
     var values = new HashMap<String, JsonSlice>();
     int keyCount =
         parseWith(

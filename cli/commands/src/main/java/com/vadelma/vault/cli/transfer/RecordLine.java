@@ -5,7 +5,10 @@ import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.vadelma.vault.cli.transfer.EntryCondition.Kind;
 import com.vadelma.vault.client.RecordLimits;
+import com.vadelma.vault.common.FhirNames;
+import com.vadelma.vault.common.FhirResourceState;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     or null
  * @param etag the version that an export read, or null
  * @param isDeletion whether this stands for the DELETE entry of a Bundle, and has only an id
+ * @param resourceMeta that of a resource; null for an envelope, whose body is never interpreted
  */
 public record RecordLine(
     String id,
@@ -36,7 +40,8 @@ public record RecordLine(
     @Nullable String mediaType,
     @Nullable String etag,
     boolean isDeletion,
-    EntryCondition condition) {
+    EntryCondition condition,
+    @Nullable ResourceMeta resourceMeta) {
   /** The only key of the last line of a stream export that lacks records. */
   static final String INCOMPLETE_EXPORT_KEY = "vadelma_incomplete_export";
 
@@ -49,6 +54,13 @@ public record RecordLine(
   private static final String RESOURCE_MEDIA_TYPE = "application/fhir+json";
   private static final Set<String> KEYS = Set.of(TYPE_KEY, ID_KEY, BODY_KEY, INCOMPLETE_EXPORT_KEY);
   private static final Pattern TYPE_PATTERN = Pattern.compile("\\w+");
+  private static final Pattern UUID_SUFFIX =
+      Pattern.compile("/\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}$");
+  private static final Pattern SHARED_TYPE =
+      Pattern.compile("(?:^|/)(?:Organization|Location|Practitioner|PractitionerRole)/[^/]+$");
+
+  /** The top-level values of a line. */
+  private record Values(Map<String, String> textByKey, ResourceMeta meta) {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Envelope(
@@ -58,15 +70,16 @@ public record RecordLine(
       byte[] bodyBase64) {}
 
   static RecordLine parseLine(byte[] line) throws BadLineException {
-    Map<String, String> values = readValues(line, KEYS);
+    Values parsed = readValues(line, KEYS);
+    Map<String, String> values = parsed.textByKey;
     if (values.size() == 1 && values.containsKey(INCOMPLETE_EXPORT_KEY)) {
       throw new BadLineException("the input lacks records that its export could not read");
     }
     if (values.containsKey(TYPE_KEY) || !values.containsKey(BODY_KEY)) {
-      return ofResource(requireType(values) + "/" + requireValue(values, ID_KEY), line);
+      return ofResource(parsed, line);
     }
     // Takes a pass of its own, since a resource may use these keys freely.
-    values.putAll(readValues(line, Set.of(MEDIA_TYPE_KEY, ETAG_KEY)));
+    values.putAll(readValues(line, Set.of(MEDIA_TYPE_KEY, ETAG_KEY)).textByKey);
     // Surrounding white space is not part of an HTTP field value (RFC 9110, section 5.5).
     values.computeIfPresent(MEDIA_TYPE_KEY, (_, mediaType) -> StringUtils.strip(mediaType, " \t"));
     return new RecordLine(
@@ -75,34 +88,81 @@ public record RecordLine(
             values.get(MEDIA_TYPE_KEY),
             values.get(ETAG_KEY),
             false,
-            EntryCondition.NONE)
+            EntryCondition.NONE,
+            null)
         .checkLimits();
   }
 
   /** Parses a resource, which gets {@code defaultId} if it has no id of its own. */
   static RecordLine parseResource(byte[] body, String defaultId) throws BadLineException {
-    Map<String, String> values = readValues(body, KEYS);
-    values.putIfAbsent(ID_KEY, defaultId);
-    return ofResource(requireType(values) + "/" + requireValue(values, ID_KEY), body);
+    Values values = readValues(body, KEYS);
+    values.textByKey.putIfAbsent(ID_KEY, defaultId);
+    return ofResource(values, body);
   }
 
-  private static RecordLine ofResource(String id, byte[] body) throws BadLineException {
-    return new RecordLine(id, body, RESOURCE_MEDIA_TYPE, null, false, EntryCondition.NONE)
+  private static RecordLine ofResource(Values values, byte[] body) throws BadLineException {
+    String id = requireType(values.textByKey) + "/" + requireValue(values.textByKey, ID_KEY);
+    return new RecordLine(
+            id, body, RESOURCE_MEDIA_TYPE, null, false, EntryCondition.NONE, values.meta)
         .checkLimits();
   }
 
   static RecordLine ofDeletion(String id) throws BadLineException {
-    return new RecordLine(id, new byte[0], null, null, true, EntryCondition.NONE).checkLimits();
+    return new RecordLine(
+            id, new byte[0], null, null, true, EntryCondition.NONE, ResourceMeta.ABSENT)
+        .checkLimits();
+  }
+
+  boolean isEnvelope() {
+    return resourceMeta == null;
+  }
+
+  ResourceMeta getMeta() {
+    return resourceMeta == null ? ResourceMeta.ABSENT : resourceMeta;
+  }
+
+  /**
+   * Returns the write that a resource from another system stands for: a deletion for a deletion
+   * marker, and one that replaces nothing for a resource that lacks elements.
+   */
+  RecordLine interpretMeta() throws BadLineException {
+    FhirResourceState state = getMeta().state();
+    if (state == FhirResourceState.COMPLETE) {
+      return this;
+    }
+    if (state == FhirResourceState.DELETED) {
+      if (getMeta().hasContent() || condition.options().ifAbsent()) {
+        throw new BadLineException(
+            "the resource's 'meta' marks it as deleted, but it has content or is to be created;"
+                + " replace it with a DELETE entry, or remove the mark");
+      }
+      return new RecordLine(id, new byte[0], null, etag, true, condition, resourceMeta);
+    }
+    if (condition.options().ifMatch() != null) {
+      throw new BadLineException(
+          "the resource is tagged SUBSETTED, so it replaces no record; fetch it without _summary or"
+              + " _elements");
+    }
+    return condition.equals(EntryCondition.NONE) || condition.kind() == Kind.UPDATE_FOUND
+        ? withCondition(EntryCondition.ofCreate(Kind.SUBSET, ""))
+        : this;
+  }
+
+  /** The ids of an export have the prefix of their hospital already. */
+  boolean hasIdPrefix(String prefix) {
+    // The prefix A is no part of the type AllergyIntolerance.
+    return id.startsWith(prefix) && (isEnvelope() || prefix.isEmpty() || prefix.contains("/"));
   }
 
   RecordLine withIdPrefix(String prefix) throws BadLineException {
-    return prefix.isEmpty()
+    return hasIdPrefix(prefix)
         ? this
-        : new RecordLine(prefix + id, body, mediaType, etag, isDeletion, condition).checkLimits();
+        : new RecordLine(prefix + id, body, mediaType, etag, isDeletion, condition, resourceMeta)
+            .checkLimits();
   }
 
   RecordLine withCondition(EntryCondition newCondition) {
-    return new RecordLine(id, body, mediaType, etag, isDeletion, newCondition);
+    return new RecordLine(id, body, mediaType, etag, isDeletion, newCondition, resourceMeta);
   }
 
   private RecordLine checkLimits() throws BadLineException {
@@ -119,7 +179,27 @@ public record RecordLine(
   }
 
   boolean hasBundleId() {
-    return id.startsWith(BUNDLE_TYPE + "/");
+    return hasType(BUNDLE_TYPE);
+  }
+
+  /** The id must have no prefix. */
+  boolean hasType(String type) {
+    return id.startsWith(type) && id.startsWith("/", type.length());
+  }
+
+  /** Returns whether the id, which must have no prefix, is one that {@code /fhir} stores. */
+  boolean hasFhirName() {
+    return FhirNames.isResourceType(StringUtils.substringBefore(id, '/'))
+        && FhirNames.isValidId(StringUtils.substringAfter(id, '/'));
+  }
+
+  boolean hasUuid() {
+    return UUID_SUFFIX.matcher(id).find();
+  }
+
+  /** Returns whether the charts of many patients refer to one resource of this type. */
+  boolean hasSharedType() {
+    return SHARED_TYPE.matcher(id).find();
   }
 
   /**
@@ -164,23 +244,31 @@ public record RecordLine(
     }
     try {
       RecordLine parsed = parseLine(body);
-      return parsed.id.equals(id) && parsed.body.length == body.length;
+      // An import would delete the record of a deletion marker.
+      return parsed.id.equals(id)
+          && !parsed.isEnvelope()
+          && parsed.getMeta().state() != FhirResourceState.DELETED;
     } catch (BadLineException e) {
       return false;
     }
   }
 
   /** Checks the syntax of the whole line, and returns the top-level values of {@code keys}. */
-  private static Map<String, String> readValues(byte[] line, Set<String> keys)
-      throws BadLineException {
+  private static Values readValues(byte[] line, Set<String> keys) throws BadLineException {
     var values = new HashMap<String, String>();
+    ResourceMeta meta = ResourceMeta.ABSENT;
+    boolean hasContent = false;
     try (JsonParser parser = JsonSlice.createFactory().createParser(line)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new BadLineException("the value is not a JSON object; give a FHIR resource");
       }
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
         JsonToken token = parser.nextToken();
-        if (!keys.contains(key)) {
+        if (key.equals("meta")) {
+          ResourceMeta next = ResourceMeta.readMeta(parser);
+          meta = next.state().compareTo(meta.state()) >= 0 ? next : meta;
+        } else if (!keys.contains(key)) {
+          hasContent = true;
           parser.skipChildren();
         } else if (token != JsonToken.VALUE_STRING || values.put(key, parser.getText()) != null) {
           throw new BadLineException("the key '" + key + "' must occur once, with a string value");
@@ -194,7 +282,7 @@ public record RecordLine(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return values;
+    return new Values(values, hasContent ? meta : meta.withoutContent());
   }
 
   private static String requireValue(Map<String, String> values, String key)

@@ -45,8 +45,8 @@ record ResumePosition(
     if (saved.formatVersion != FORMAT_VERSION || !saved.inputs.equals(inputs)) {
       throw new ConfigException(
           resumeFile
-              + " belongs to another token, release, --id-prefix or --bundles or to other input"
-              + " files, or they have changed; delete it to start again");
+              + " belongs to another token, release, --id-prefix, --bundles or --new-ids or to"
+              + " other input files, or they have changed; delete it to start again");
     }
     return saved;
   }

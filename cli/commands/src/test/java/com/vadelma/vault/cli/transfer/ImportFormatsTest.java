@@ -124,11 +124,11 @@ class ImportFormatsTest {
     assertThat(importer.records).isEmpty();
     assertThat(importer.getMessages()).contains("--bundles keep");
 
-    importer.customizer = created -> created.setBundleMode(BundleMode.KEEP);
+    importer.bundleMode = BundleMode.KEEP;
     assertThat(importText(fileName, lines)).isZero();
     assertThat(importer.records).isEqualTo(Map.of("Bundle/b", bundle));
 
-    importer.customizer = created -> created.setBundleMode(BundleMode.EXPAND);
+    importer.bundleMode = BundleMode.EXPAND;
     assertThat(importText(fileName, lines)).isZero();
     assertThat(importer.records).isEqualTo(Map.of("Patient/1", PATIENT));
   }
@@ -397,7 +397,7 @@ class ImportFormatsTest {
       Files.createDirectories(directory.resolve(member.getKey()).getParent());
       Files.writeString(directory.resolve(member.getKey()), member.getValue());
     }
-    importer.customizer = created -> created.setIdPrefix("north/");
+    importer.idPrefix = "north/";
 
     for (Path input : List.of(directory.resolve("bulk"), writeZip(members))) {
       importer.records.clear();

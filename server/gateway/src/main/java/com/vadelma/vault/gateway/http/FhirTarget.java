@@ -27,7 +27,9 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
   private static final Pattern PATH =
       Pattern.compile(
           BASE_PATH
-              + "(?:/(?!metadata/?$)(?<tenant>[a-z0-9][a-z0-9-]{0,62}))?"
+              + "(?:/(?!metadata/?$)(?<tenant>"
+              + FhirNames.TENANT_REGEX
+              + "))?"
               + "(?:(?<metadata>/metadata)|/(?<type>%s)(?:/(?<id>%s)(?:/_history/(?<version>%s))?)?)?/?"
                   .formatted(TYPE, ID, ID));
   private static final Pattern IGNORED_PARAMETER =
