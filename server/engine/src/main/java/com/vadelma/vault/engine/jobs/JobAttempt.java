@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * What a leader knows of an unfinished job. A name is written by one attempt only.
  *
  * <pre>
- * PLANNED   -> RUNNING    its earlier rounds are complete, and it has a layout and its rate
- * RUNNING   -> WRITTEN    each output has its write quorum
- * RUNNING   -> FAILED     an output has not
- * WRITTEN   -> FINISHING  all earlier jobs are, and the outputs are durable
- * WRITTEN   -> FAILED     an output is not durable
- * FAILED    -> RENAMING   after a backoff; an inherited job starts as FAILED
- * RENAMING  -> PLANNED    RetryJob has been applied
+ * PLANNED    -> RUNNING     its earlier rounds are complete, and it has a layout and its rate
+ * RUNNING    -> WRITTEN     each output has its write quorum
+ * RUNNING    -> FAILED      an output has not
+ * WRITTEN    -> FINISHING   all earlier jobs are finishing, and the outputs are durable
+ * WRITTEN    -> UNVERIFIED  all earlier jobs are finishing, but an output is not durable
+ * UNVERIFIED -> FINISHING   it is durable again
+ * UNVERIFIED -> FAILED      after a timeout
+ * FAILED     -> RENAMING    after a backoff; an inherited job starts as FAILED
+ * RENAMING   -> PLANNED     RetryJob has been applied
  * </pre>
  */
 final class JobAttempt {
@@ -24,6 +26,7 @@ final class JobAttempt {
     PLANNED,
     RUNNING,
     WRITTEN,
+    UNVERIFIED,
     FINISHING,
     FAILED,
     RENAMING

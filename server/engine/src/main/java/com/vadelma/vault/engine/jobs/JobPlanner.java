@@ -25,7 +25,7 @@ final class JobPlanner {
   private final DoubleSupplier cacheFraction;
   private final Consumer<PlannedJob> onPlanned;
   private final Forecast[] forecasts = new Forecast[Membership.PROVIDER_COUNT];
-  private boolean isRefreshPlanPending;
+  private int pendingRefreshPlanCount;
 
   /** Extrapolates one provider's due times from its last two. */
   private static final class Forecast {
@@ -64,8 +64,12 @@ final class JobPlanner {
         hasProposed = true;
       }
     }
-    if (context.directory.isRefreshJobDue()) {
-      planRefreshJob();
+    if (pendingRefreshPlanCount == 0 && context.directory.isRefreshJobDue()) {
+      // Only the jobs that create a shard are due together.
+      int planCount = context.directory.isCreated() ? 1 : MAX_PENDING_PLANS;
+      while (pendingRefreshPlanCount < planCount) {
+        planRefreshJob();
+      }
     }
     return hasProposed;
   }
@@ -87,17 +91,15 @@ final class JobPlanner {
 
   /** Proposes the next job of the refresh, which can follow its predecessor's finish at once. */
   void planRefreshJob() {
-    if (!isRefreshPlanPending) {
-      isRefreshPlanPending = true;
-      proposer.enqueueCommand(
-          createPlan(Command.Plan.REFRESH),
-          result -> {
-            isRefreshPlanPending = false;
-            if (result instanceof CommandResult.JobPlanned(PlannedJob job)) {
-              onPlanned.accept(job);
-            }
-          });
-    }
+    pendingRefreshPlanCount++;
+    proposer.enqueueCommand(
+        createPlan(Command.Plan.REFRESH),
+        result -> {
+          pendingRefreshPlanCount--;
+          if (result instanceof CommandResult.JobPlanned(PlannedJob job)) {
+            onPlanned.accept(job);
+          }
+        });
   }
 
   private void proposeScheduledPlan(int provider) {

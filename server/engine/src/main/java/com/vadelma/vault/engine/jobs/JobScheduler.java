@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes each job of one leader from its plan to its finish; {@link JobAttempt} lists the states.
@@ -52,6 +54,7 @@ public final class JobScheduler {
     boolean hasRecentRequests();
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(JobScheduler.class);
   private static final int MAX_RUNNING_JOBS_PER_PROVIDER = 8;
 
   /** Bounds the buffers of one provider's jobs, except that one job can always run. */
@@ -277,7 +280,7 @@ public final class JobScheduler {
     runningOutputBytes[attempt.job.provider()] -= attempt.outputBytes;
     attempt.runningJob = null;
     if (receipts == null) {
-      failJob(attempt);
+      failJob(attempt, "too few nodes acknowledged its puts");
     } else {
       for (int index = 0; index < receipts.size(); index++) {
         storage.recordWrite(attempt.arrays.get(index), receipts.get(index));
@@ -291,7 +294,8 @@ public final class JobScheduler {
   private boolean finishJobs() {
     boolean hasProposed = false;
     for (JobAttempt attempt : attempts) {
-      if (attempt.state == State.WRITTEN && checkDurability(attempt)) {
+      boolean isWritten = attempt.state == State.WRITTEN || attempt.state == State.UNVERIFIED;
+      if (isWritten && checkDurability(attempt)) {
         proposeFinish(attempt);
         hasProposed = true;
       }
@@ -307,10 +311,13 @@ public final class JobScheduler {
     if (attempt.receipts.stream().allMatch(storage::isDurable)) {
       return true;
     }
+    if (attempt.state == State.WRITTEN) {
+      attempt.enterState(State.UNVERIFIED, context.nanoTime());
+    }
     if (context.nanoTime() - attempt.enteredStateNanos < DURABILITY_TIMEOUT_NANOS) {
       schedulePoll(RECHECK_NANOS);
     } else {
-      failJob(attempt);
+      failJob(attempt, "nodes that hold its output have restarted or do not reply");
     }
     return false;
   }
@@ -334,7 +341,13 @@ public final class JobScheduler {
     }
   }
 
-  private void failJob(JobAttempt attempt) {
+  private void failJob(JobAttempt attempt, String reason) {
+    LOG.warn(
+        "shard {}: job {} at provider {} will run again: {}",
+        context.shard,
+        attempt.job.id(),
+        attempt.job.provider(),
+        reason);
     attempt.enterState(State.FAILED, context.nanoTime());
     attempt.failureCount++;
     context.metrics.addCount(ShardMetrics.Counter.FAILED_JOBS, 1);
