@@ -67,6 +67,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 ## Directory, failover and recovery
 
 - [The directory's tables](directory.md)
+- [The directory of the oblivious engine](engine-directory.md)
 - [The Raft library](raft-library.md)
 - [Pipelined Raft appends](append-pipelining.md)
 - [Failover from a silent gateway](failover.md)
