@@ -15,6 +15,7 @@ import com.vadelma.vault.storage.inventory.Inventory;
 import com.vadelma.vault.storage.inventory.InventoryHost;
 import com.vadelma.vault.storage.nodes.NodeProber;
 import com.vadelma.vault.storage.nodes.NodeTable;
+import com.vadelma.vault.storage.nodes.ProviderContacts;
 import com.vadelma.vault.storage.nodes.ProviderHealth;
 import com.vadelma.vault.storage.nodes.StorageNode;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class ShardStorage {
 
   /** The shard's leader. */
   public interface Host extends InventoryHost {
-    /** Returns the ticket that a reply to a request which is sent now will carry. */
+    /** Returns the ticket for the reply to a request that is sent now. Tickets never decrease. */
     long getBarrierTicket();
 
     /** A node that holds or can take the shard's extents has replied. */
@@ -55,6 +56,7 @@ public final class ShardStorage {
   private final ArrayStore arrays;
   private final ProviderHealth health;
   private final NodeProber prober;
+  private final ProviderContacts contacts;
   private final Inventory inventory;
   private int tickCount;
 
@@ -66,6 +68,7 @@ public final class ShardStorage {
     arrays = new StripedArrayStore(table, keys);
     health = new ProviderHealth(table);
     prober = new NodeProber(table);
+    contacts = new ProviderContacts(table, host::onProviderReplied);
     inventory = new Inventory(table, keys, host);
   }
 
@@ -239,13 +242,12 @@ public final class ShardStorage {
 
     @Override
     public void onNodeReplied(StorageNode node, long ticket) {
-      if (node.isInUse()) {
-        host.onProviderReplied(node.getProvider(), ticket);
-      }
+      contacts.onNodeReplied(node, ticket);
     }
 
     @Override
     public void onNodeRestarted(StorageNode node) {
+      contacts.onNodeRestarted(node);
       inventory.verifyNode(node);
     }
 

@@ -51,6 +51,24 @@ class ProbeTest {
   }
 
   @Test
+  void contactAfterARestartWaitsForTheIncarnationsOfThePeers() {
+    WriteReceipt pads = fixture.writeArray(fixture.planArray(0, 64, StoredArray.SEED_BYTES));
+    fixture.listNodes(0).forEach(node -> node.restart(false));
+    assertThat(measureBarrier()).isLessThan(2);
+    assertThat(fixture.storage.isDurable(pads)).isFalse();
+  }
+
+  @Test
+  void falseRestartsAndASilentPeerDelayOnlyOneBarrier() {
+    MemoryNode node = fixture.providers.getNode(1);
+    fixture.providers.getNode(7).setLink(Link.SILENT);
+    node.restart(true);
+    assertThat(measureBarrier()).isLessThan(101);
+    node.restart(true);
+    assertThat(measureBarrier()).isEqualTo(0.5);
+  }
+
+  @Test
   void outageAndItsEndAreNoticed() {
     fixture.listNodes(2).forEach(node -> node.setLink(Link.SILENT));
     fixture.storage.probeProviders();

@@ -77,15 +77,6 @@ public interface ArrayStore {
       ValueSource source,
       Consumer<@Nullable WriteReceipt> onComplete);
 
-  /** Writes an array of {@link Lifetime#SHORT} or {@link Lifetime#MEDIUM}. */
-  default Transfer writeArray(
-      StoredArray array,
-      boolean isShortLived,
-      ValueSource source,
-      Consumer<@Nullable WriteReceipt> onComplete) {
-    return writeArray(array, isShortLived ? Lifetime.SHORT : Lifetime.MEDIUM, source, onComplete);
-  }
-
   /**
    * Writes the closing shares of one batch as one item. It reads {@code shares} before it returns.
    *

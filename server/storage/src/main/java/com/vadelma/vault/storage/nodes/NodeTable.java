@@ -43,7 +43,7 @@ public final class NodeTable {
 
     void onNodeReplied(StorageNode node, long ticket);
 
-    /** The node has replied with an incarnation that is new to this table. */
+    /** The node has replied with another incarnation than before. */
     void onNodeRestarted(StorageNode node);
 
     void onPutFailed(StorageNode node, Request.Put.Stream stream, Response response);
@@ -210,7 +210,7 @@ public final class NodeTable {
 
   private void recordReply(StorageNode node, Response.NodeState state) {
     node.lastReplyNanos = nanoTime();
-    boolean hasRestarted = !node.hasIncarnation(state.incarnation());
+    boolean hasRestarted = node.state != null && !node.hasIncarnation(state.incarnation());
     boolean hasChanged =
         hasRestarted || !node.isReachable || node.isLowOnSpace() != state.lowSpace();
     node.state = state;
