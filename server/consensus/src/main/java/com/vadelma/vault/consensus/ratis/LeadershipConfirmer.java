@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
@@ -116,9 +117,10 @@ final class LeadershipConfirmer implements AutoCloseable {
     }
     RaftConfiguration configuration = division.getRaftConf();
     long confirmedSequence =
-        Math.min(
-            findMajoritySequence(configuration.getCurrentPeers()),
-            findMajoritySequence(configuration.getPreviousPeers()));
+        findConfirmedSequence(
+            configuration.getCurrentPeers(),
+            configuration.getPreviousPeers(),
+            this::getAnsweredSequence);
     // This is the leader's own answer. It comes last, so the configuration was also of this term.
     if (!isLeading.getAsBoolean()) {
       return List.of();
@@ -130,18 +132,27 @@ final class LeadershipConfirmer implements AutoCloseable {
     return confirmed;
   }
 
-  /** Returns the highest sequence number that a majority of {@code voters} has answered. */
-  private long findMajoritySequence(Collection<RaftPeer> voters) {
-    if (voters.isEmpty()) {
-      return lastSequence;
-    }
-    long[] sequences = new long[voters.size()];
-    int count = 0;
-    for (RaftPeer voter : voters) {
-      HeartbeatChannel channel = channels.get(voter.getId());
-      long answeredSequence = channel == null ? 0 : channel.getAnsweredSequence();
-      sequences[count++] = voter.getId().equals(division.getId()) ? lastSequence : answeredSequence;
-    }
+  private long getAnsweredSequence(RaftPeer voter) {
+    HeartbeatChannel channel = channels.get(voter.getId());
+    long followerSequence = channel == null ? 0 : channel.getAnsweredSequence();
+    return voter.getId().equals(division.getId()) ? lastSequence : followerSequence;
+  }
+
+  /**
+   * Returns the highest sequence number that a majority of {@code voters} has answered, and one of
+   * {@code oldVoters} unless that is empty.
+   */
+  static <T> long findConfirmedSequence(
+      Collection<T> voters, Collection<T> oldVoters, ToLongFunction<T> getSequence) {
+    long sequence = findMajoritySequence(voters, getSequence);
+    return oldVoters.isEmpty()
+        ? sequence
+        : Math.min(sequence, findMajoritySequence(oldVoters, getSequence));
+  }
+
+  private static <T> long findMajoritySequence(
+      Collection<T> voters, ToLongFunction<T> getSequence) {
+    long[] sequences = voters.stream().mapToLong(getSequence).toArray();
     Arrays.sort(sequences);
     return sequences[(sequences.length - 1) / 2];
   }
