@@ -19,6 +19,8 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Where the time goes in release 0.4.0](time-table-0.4.0.md)
 - [How the oblivious engine was chosen](engine-options.md)
 - [Probes and a prototype before the oblivious engine](engine-prototypes.md)
+- [Sealing, striping and listing arrays](array-store.md)
+- [Hedged rounds](hedged-rounds.md)
 
 ## What providers learn
 
