@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Finds the test classes in the modules' sources, and groups them into jobs. */
 final class JobPlanner {
   /** Longer jobs share the cost of a JVM's or cluster's start, but leave cores idle at the end. */
-  static final int MAX_JOB_SECONDS = 150;
+  static final int MAX_JOB_SECONDS = 240;
 
   /** The names that Surefire selects. */
   private static final Pattern TEST_FILE_NAME =
