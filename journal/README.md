@@ -53,6 +53,8 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 - [The provider's storage engine](storage-engine.md)
 - [Write streams](write-streams.md)
+- [Masked gets](masked-gets.md)
+- [The node's write path under arrays](node-write-path.md)
 - [Stripes](stripes.md)
 - [Fan-out or forwarding](write-forwarding.md)
 - [PostgreSQL as a provider](postgresql-provider.md)

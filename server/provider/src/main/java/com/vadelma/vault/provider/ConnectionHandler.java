@@ -40,6 +40,9 @@ import org.slf4j.event.Level;
 final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
+  /** Stopping the reads is not enough, since one read can hold many gets with large replies. */
+  private static final int MAX_UNSENT_REPLY_BYTES = 32 << 20;
+
   private static final String GATEWAY_ONLY_REASON = "only a gateway may send this request";
 
   private final StorageService service;
@@ -184,6 +187,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
           context,
           requestId,
           service.createReply("a delete needs contact with two gateways since the node's start"));
+    } else if (request instanceof Request.GetSlots
+        && context.channel().bytesBeforeWritable() > MAX_UNSENT_REPLY_BYTES) {
+      sendReply(context, requestId, service.createReply("too many replies are unsent"));
     } else if (peer.isGateway()
         || request instanceof Request.Get
         || request instanceof Request.ListLabels) {

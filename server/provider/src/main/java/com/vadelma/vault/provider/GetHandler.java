@@ -8,7 +8,7 @@ import com.vadelma.vault.protocol.WireFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * is at the source because many nodes copy from the few peers of a lost one. Thread-safe.
  */
 final class GetHandler {
+  /** The limit on the replies to masked gets that wait for the disk, for each traffic class. */
+  static final int MAX_PENDING_SLOT_BYTES = 64 << 20;
+
   private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
 
   /**
@@ -30,6 +33,8 @@ final class GetHandler {
   private final StorageEnvironment environment;
   private final Catalog catalog;
   private final Supplier<Response.NodeState> state;
+  private final Semaphore interactiveReplyPermits = new Semaphore(MAX_PENDING_SLOT_BYTES);
+  private final Semaphore bulkReplyPermits = new Semaphore(MAX_PENDING_SLOT_BYTES);
   private long nextRepairReadNanos;
 
   GetHandler(StorageEnvironment environment, Catalog catalog, Supplier<Response.NodeState> state) {
@@ -56,18 +61,31 @@ final class GetHandler {
 
   /** Answers on the calling thread if the page cache holds all slots. */
   void handleGetSlots(Request.GetSlots get, Consumer<Response.Reply> callback) {
-    var read = new SlotRead(get, catalog);
-    if (read.readCachedRanges()) {
-      read.sendReply(state.get(), callback);
+    boolean isBulk = get.trafficClass() == TrafficClass.BULK;
+    Semaphore permits = isBulk ? bulkReplyPermits : interactiveReplyPermits;
+    int replyBytes = get.countSelectedBytes();
+    if (!permits.tryAcquire(replyBytes)) {
+      callback.accept(
+          new Response.Rejected(
+              state.get(), "the read queue is full; the disk is too slow for this load"));
       return;
     }
-    Executor readers =
-        get.trafficClass() == TrafficClass.BULK ? environment.bulkReaders() : environment.readers();
-    readers.execute(
+    var read = new SlotRead(get, catalog);
+    Runnable finishRead =
         () -> {
-          read.readRemainingRanges();
+          permits.release(replyBytes);
           read.sendReply(state.get(), callback);
-        });
+        };
+    if (read.readCachedRanges()) {
+      finishRead.run();
+    } else {
+      (isBulk ? environment.bulkReaders() : environment.readers())
+          .execute(
+              () -> {
+                read.readRemainingRanges();
+                finishRead.run();
+              });
+    }
   }
 
   /**

@@ -115,6 +115,26 @@ class SlotReadTest {
     assertThat(((Response.Slots) reply.join()).missingItems().cardinality()).isEqualTo(4);
   }
 
+  @Test
+  void bulkGetsBeyondTheQueueLimitAreRejectedAndRoundsAreNot() {
+    Request.Put put = storeItems(Stream.DATA, 64, SLOT_COUNT * SLOT_BYTES);
+    Request.GetSlots get =
+        TestNode.createSlotsGet(put.labels(), () -> ALL_SLOTS, SLOT_BYTES, TrafficClass.BULK);
+    // Its first range starts in a block that the MemoryDisk counts as uncached.
+    Request.GetSlots uncachedGet =
+        TestNode.createSlotsGet(put.labels(), () -> ALL_SLOTS - 15, SLOT_BYTES, TrafficClass.BULK);
+    node.stallReaders();
+    int acceptedCount = GetHandler.MAX_PENDING_SLOT_BYTES / uncachedGet.countSelectedBytes();
+    for (int count = 0; count < acceptedCount; count++) {
+      assertThat(node.submit(uncachedGet)).isNotDone();
+    }
+
+    assertThat(((Response.Rejected) node.call(get)).reason()).contains("read queue is full");
+    checkGet(createGet(put.labels().subList(0, 8), () -> 1, SLOT_BYTES));
+    node.resumeReaders();
+    checkGet(get);
+  }
+
   @ParameterizedTest
   @EnumSource
   void badSectorCostsOnlyItsItemAndShowsInTheListing(TrafficClass trafficClass) {
