@@ -39,4 +39,7 @@ Which items are hedged follows only from positions and from the nodes' behavior.
 
 **Bulk gets use the same code,** with their own delay of at least 300 ms, so that a job outlasts a pause instead of reading five times.
 
-A rebuilt slot costs 1.8 to 2.3 µs more than one that is read directly ([array-store.md](array-store.md)). None of this was measured on real nodes.
+A rebuilt slot costs 1.8 to 2.3 µs more than one that is read directly ([array-store.md](array-store.md)).
+
+No latency was measured on real nodes. One functional run used 31 processes on two cores: after the leader was killed, and one data node of each provider was killed and another stopped,
+all 2,000 records read back without an error.
