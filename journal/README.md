@@ -74,6 +74,8 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [The directory of the oblivious engine](engine-directory.md)
 - [The Raft library](raft-library.md)
 - [Pipelined Raft appends](append-pipelining.md)
+- [Confirming a leader by heartbeats](leadership-confirmation.md)
+- [Zones](zones.md)
 - [Failover from a silent gateway](failover.md)
 - [Unknown outcomes and slow nodes](unknown-outcomes.md)
 - [The directory backup](directory-backup.md)
