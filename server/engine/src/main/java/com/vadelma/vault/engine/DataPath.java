@@ -25,6 +25,9 @@ import java.util.List;
  * once the leader knows that its directory is current.
  */
 final class DataPath implements DirectoryListener, JobScheduler.Host {
+  /** The memory for the steps that paced jobs lag behind, which matters on a small shard. */
+  private static final long LAG_RESERVE_BYTES = 1 << 20;
+
   private final LeaderContext context;
   private final ShardStorage storage;
   private final BlockCache cache;
@@ -54,7 +57,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
         new WriteAheadLog(
             context, barrier, proposer, storage, jobs, cache, records.getWaitingWrites());
     var reader = new StepReader(context, storage.getArrays(), permutations, cache);
-    rounds = new Rounds(context, proposer, cache, records.getMissedBlocks(), reader);
+    rounds = new Rounds(context, proposer, cache, records.getMissedBlocks(), reader, log, jobs);
     clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
     refill = new Refill(context, storage.getArrays(), permutations, cache, reader);
   }
@@ -130,13 +133,13 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
 
   @Override
   public double getCacheFraction() {
-    return (double) cache.getCapacityBytes()
+    return (double) (cache.getCapacityBytes() - LAG_RESERVE_BYTES)
         / Math.max(1, BlockCache.weighShard(context.directory));
   }
 
   @Override
   public boolean isUrgent() {
-    return log.isBlocked() || rounds.isMemoryFull() || rounds.lacksHeadroom();
+    return rounds.isMemoryFull() || rounds.lacksHeadroom();
   }
 
   @Override

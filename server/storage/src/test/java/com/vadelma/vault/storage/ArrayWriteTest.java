@@ -43,7 +43,7 @@ class ArrayWriteTest {
   void putsAreEvenlyPacedUntilTheRateIsLifted() {
     long startNanos = fixture.scheduler.nanoTime();
     var write = startWrite();
-    write.transfer.setBytesPerSecond(CHUNK_SLOTS * 1024 * 10);
+    write.transfer.setBytesPerSecond(10 * (256 << 10));
     fixture.advanceMillis(250);
     assertThat(
             fixture.listRequests(Request.Put.class).stream()

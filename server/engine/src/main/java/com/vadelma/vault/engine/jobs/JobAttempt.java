@@ -35,8 +35,7 @@ final class JobAttempt {
   /** Of the outputs' values. It is public, unlike the size of the job's buffer, which it bounds. */
   final long outputBytes;
 
-  /** Of the values that the job reads and writes. */
-  final long transferBytes;
+  final long inputBytes;
 
   PlannedJob job;
   State state;
@@ -48,7 +47,6 @@ final class JobAttempt {
 
   List<WriteReceipt> receipts = List.of();
   JobRunner.@Nullable RunningJob runningJob;
-  boolean isPaced;
 
   JobAttempt(PlannedJob job, State state, long nowNanos) {
     this.job = job;
@@ -58,7 +56,7 @@ final class JobAttempt {
         job.outputs().stream()
             .mapToLong(output -> (long) output.slotCount() * output.valueBytes())
             .sum();
-    transferBytes = outputBytes + job.inputs().stream().mapToLong(JobAttempt::countReadBytes).sum();
+    inputBytes = job.inputs().stream().mapToLong(JobAttempt::countReadBytes).sum();
   }
 
   /** Includes the slots that rounds have read, so that no schedule depends on the buckets drawn. */

@@ -3,47 +3,53 @@ package com.vadelma.vault.engine.jobs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.engine.core.LeaderContext;
-import java.util.Arrays;
-import java.util.stream.Stream;
+import com.vadelma.vault.engine.jobs.JobAttempt.State;
 
 /**
- * Spreads the bytes of jobs evenly over time, because a burst of them delays the gets and syncs
- * that clients wait for. Its inputs are all public: times, step counts and slot counts.
+ * Spreads the writes of all jobs of a shard evenly over time, because a burst of them delays the
+ * gets and syncs that clients wait for. Jobs take turns at one rate: a little above the mean, or
+ * what the nearest deadline needs. Its inputs are all public: times, step counts and slot counts.
+ * journal/engine-pacing.md compares the alternatives.
  */
 final class JobPacer {
-  private static final double MEAN_RATE_MULTIPLE = 2;
+  private static final double MEAN_RATE_MULTIPLE = 1.15;
   private static final long MEAN_NANOS = SECONDS.toNanos(10);
   private static final long STEP_RATE_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Lets the jobs of an idle shard end. */
+  /** Lets the jobs of an idle shard, and those of a refresh, end. */
   private static final double MIN_BYTES_PER_SECOND = 32 << 20;
 
-  /** Stores wait for log pads that are late, so they get a larger margin than jobs. */
-  private static final double LOG_PAD_RATE_MULTIPLE = 2;
+  /** A job should be written when this part of its lag is used. The rest absorbs faults. */
+  private static final double TARGET_LAG_FRACTION = 0.45;
 
-  /** The part of the closing provider's lag that pacing may add to one job. */
-  private static final double MAX_LAG_FRACTION = 1.0 / 3;
+  /** A job that is past that target gets this part of the lag that remains. */
+  private static final double REMAINING_LAG_FRACTION = 0.25;
+
+  /** What a job takes besides its bytes: round trips, syncs and the commit of its finish. */
+  private static final double FIXED_JOB_SECONDS = 0.03;
+
+  /** Running jobs learn of a new rate only if it differs by this factor. */
+  private static final double RATE_TOLERANCE = 1.1;
 
   private final LeaderContext context;
-  private final DecayingRate[] byteRates;
-  private final DecayingRate logPadRate;
+  private final DecayingRate meanByteRate;
+  private final DecayingRate meanStepRate;
   private final DecayingRate stepRate;
-  private final long[] nextStartNanos = new long[Membership.PROVIDER_COUNT];
   private long stepCount = -1;
-  private long closingLagSteps = 1024;
+  private double bytesPerSecond = MIN_BYTES_PER_SECOND;
+
+  /** What the started jobs still write if they keep to the rate, as of {@link #updatedNanos}. */
+  private double unsentBytes;
+
+  private long updatedNanos;
 
   JobPacer(LeaderContext context) {
     this.context = context;
-    long now = context.nanoTime();
-    byteRates =
-        Stream.generate(() -> new DecayingRate(MEAN_NANOS, now))
-            .limit(Membership.PROVIDER_COUNT)
-            .toArray(DecayingRate[]::new);
-    logPadRate = new DecayingRate(SECONDS.toNanos(1), now);
-    stepRate = new DecayingRate(STEP_RATE_NANOS, now);
-    Arrays.fill(nextStartNanos, now);
+    updatedNanos = context.nanoTime();
+    meanByteRate = new DecayingRate(MEAN_NANOS, updatedNanos);
+    meanStepRate = new DecayingRate(MEAN_NANOS, updatedNanos);
+    stepRate = new DecayingRate(STEP_RATE_NANOS, updatedNanos);
   }
 
   /** Returns whether steps were taken since the last call. */
@@ -52,6 +58,7 @@ final class JobPacer {
     stepCount = context.directory.getStepCount();
     if (previousCount >= 0 && stepCount != previousCount) {
       stepRate.addAmount(stepCount - previousCount, context.nanoTime());
+      meanStepRate.addAmount(stepCount - previousCount, context.nanoTime());
     }
     return stepCount != previousCount;
   }
@@ -62,38 +69,77 @@ final class JobPacer {
 
   /** Counts a new scheduled job. Those of a refresh would raise their own rate without a bound. */
   void recordPlan(JobAttempt attempt) {
-    int provider = attempt.job.provider();
-    byteRates[provider].addAmount(attempt.transferBytes, context.nanoTime());
-    if (provider == context.directory.getProviderOfTier(0)) {
-      closingLagSteps = attempt.job.deadline() - attempt.job.dueClock();
-    }
+    meanByteRate.addAmount(attempt.outputBytes, context.nanoTime());
   }
 
-  /** Returns how long the earlier jobs of {@code provider} still use its rate; at most 0 if not. */
-  long getStartDelayNanos(int provider) {
-    return nextStartNanos[provider] - context.nanoTime();
+  double getBytesPerSecond() {
+    return bytesPerSecond;
   }
 
   /**
-   * Returns the rate of a job that starts now. Jobs finish in order, so each must be short beside
-   * the closing provider's lag. On a small or busy shard that outweighs the mean rate.
+   * Sets the rate for {@code attempts}, which are in the order of their plans.
+   *
+   * @return whether it has changed
    */
-  double reserveRate(JobAttempt attempt) {
+  boolean updateRate(Iterable<JobAttempt> attempts, boolean isPaced) {
+    updateUnsentBytes();
+    double rate = isPaced ? computeRate(attempts) : JobRunner.UNLIMITED_RATE;
+    if (rate <= bytesPerSecond * RATE_TOLERANCE && bytesPerSecond <= rate * RATE_TOLERANCE) {
+      return false;
+    }
+    bytesPerSecond = rate;
+    return true;
+  }
+
+  private double computeRate(Iterable<JobAttempt> attempts) {
     long now = context.nanoTime();
-    int provider = attempt.job.provider();
-    double evenRate = MEAN_RATE_MULTIPLE * byteRates[provider].getRatePerSecond(now);
-    double requiredRate =
-        attempt.transferBytes * getStepsPerSecond() / (MAX_LAG_FRACTION * closingLagSteps);
-    double rate = Math.max(MIN_BYTES_PER_SECOND, Math.max(evenRate, requiredRate));
-    nextStartNanos[provider] = now + (long) (attempt.transferBytes * 1e9 / rate);
+    double stepsPerSecond = Math.max(1, getStepsPerSecond());
+    double bytesPerStep =
+        meanByteRate.getRatePerSecond(now) / Math.max(1, meanStepRate.getRatePerSecond(now));
+    double rate =
+        Math.max(MIN_BYTES_PER_SECOND, MEAN_RATE_MULTIPLE * bytesPerStep * stepsPerSecond);
+    double precedingBytes = unsentBytes;
+    for (JobAttempt attempt : attempts) {
+      precedingBytes += attempt.state == State.PLANNED ? attempt.outputBytes : 0;
+      if (attempt.job.isRefresh() || attempt.state == State.FINISHING) {
+        continue;
+      }
+      long lag = attempt.job.deadline() - attempt.job.dueClock();
+      long remainingSteps =
+          attempt.job.deadline() - context.directory.getClock(attempt.job.provider());
+      double allowedSteps =
+          Math.max(
+              remainingSteps - (1 - TARGET_LAG_FRACTION) * lag,
+              REMAINING_LAG_FRACTION * remainingSteps);
+      double allowedSeconds = allowedSteps / stepsPerSecond - FIXED_JOB_SECONDS;
+      if (allowedSeconds <= 0) {
+        return JobRunner.UNLIMITED_RATE;
+      }
+      rate = Math.max(rate, precedingBytes / allowedSeconds);
+    }
     return rate;
   }
 
-  /** Returns the rate for one provider's {@code byteCount} bytes of log pads. */
-  double reserveLogPadRate(long byteCount) {
+  private void updateUnsentBytes() {
     long now = context.nanoTime();
-    logPadRate.addAmount(byteCount, now);
-    double meanRate = logPadRate.getRatePerSecond(now) / (Membership.PROVIDER_COUNT - 1);
-    return LOG_PAD_RATE_MULTIPLE * Math.max(MIN_BYTES_PER_SECOND, MEAN_RATE_MULTIPLE * meanRate);
+    unsentBytes =
+        bytesPerSecond == JobRunner.UNLIMITED_RATE
+            ? 0
+            : Math.max(0, unsentBytes - bytesPerSecond * (now - updatedNanos) / 1e9);
+    updatedNanos = now;
+  }
+
+  /** Returns the time until the reads of {@code attempt} would end with the earlier writes. */
+  long computeStartDelayNanos(JobAttempt attempt) {
+    updateUnsentBytes();
+    return (long) ((unsentBytes - computeReadCost(attempt)) * 1e9 / bytesPerSecond);
+  }
+
+  void recordStart(JobAttempt attempt) {
+    unsentBytes = Math.max(unsentBytes, computeReadCost(attempt)) + attempt.outputBytes;
+  }
+
+  private static double computeReadCost(JobAttempt attempt) {
+    return attempt.inputBytes / JobRunner.READ_RATE_MULTIPLE;
   }
 }

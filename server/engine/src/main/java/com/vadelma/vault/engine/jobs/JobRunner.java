@@ -10,9 +10,12 @@ public interface JobRunner {
   /** The rate of a job that is not paced. */
   double UNLIMITED_RATE = Double.POSITIVE_INFINITY;
 
+  /** A job reads this much faster than it writes, since reads delay no sync. */
+  double READ_RATE_MULTIPLE = 2;
+
   /** A job in progress. Both methods take effect later, and do nothing after its end. */
   interface RunningJob {
-    void removeRateLimit();
+    void setBytesPerSecond(double bytesPerSecond);
 
     /** Stops the job. A result that is already on its way may still arrive. */
     void cancel();
@@ -22,7 +25,7 @@ public interface JobRunner {
    * Reads the inputs and writes the outputs of {@code specification}. The job repeats a read until
    * it succeeds, and never repeats a write.
    *
-   * @param bytesPerSecond the limit of reads and writes before parity
+   * @param bytesPerSecond the limit of writes before parity
    * @param onComplete runs on any thread, with a receipt for each output or null if a write failed
    */
   RunningJob startJob(

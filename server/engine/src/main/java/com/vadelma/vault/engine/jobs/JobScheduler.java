@@ -55,6 +55,7 @@ public final class JobScheduler {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(JobScheduler.class);
+  private static final int ALL_PROVIDERS = (1 << Membership.PROVIDER_COUNT) - 1;
   private static final int MAX_RUNNING_JOBS_PER_PROVIDER = 8;
 
   /** Bounds the buffers of one provider's jobs, except that one job can always run. */
@@ -90,6 +91,7 @@ public final class JobScheduler {
   private boolean hasInheritedJobs;
   private boolean isStopped;
   private long nextPollNanos;
+  private double logPadBytesPerSecond = JobRunner.UNLIMITED_RATE;
 
   public JobScheduler(
       LeaderContext context, Proposer proposer, ShardStorage storage, JobRunner runner, Host host) {
@@ -122,7 +124,7 @@ public final class JobScheduler {
     if (isLate && (hasFinished || hasPlanned)) {
       proposer.expediteLogEntry();
     }
-    advanceJobs(isLate);
+    advanceJobs();
   }
 
   /**
@@ -136,7 +138,7 @@ public final class JobScheduler {
         pads,
         runner.startJob(
             JobSpecification.forLogPads(pads, padSeed),
-            pacer.reserveLogPadRate((long) pads.slotCount() * pads.valueBytes()),
+            logPadBytesPerSecond,
             receipts ->
                 context.execute(
                     () -> {
@@ -146,6 +148,18 @@ public final class JobScheduler {
                         onComplete.accept(receipt);
                       }
                     })));
+  }
+
+  public boolean hasUnfinishedJobs() {
+    return !attempts.isEmpty();
+  }
+
+  /** Sets the rate of each present and later write of log pads. It starts unlimited. */
+  public void setLogPadRate(double bytesPerSecond) {
+    if (bytesPerSecond != logPadBytesPerSecond) {
+      logPadBytesPerSecond = bytesPerSecond;
+      logPadWrites.values().forEach(write -> write.setBytesPerSecond(bytesPerSecond));
+    }
   }
 
   /** Cancels all running jobs. The next leader runs them again. */
@@ -177,7 +191,7 @@ public final class JobScheduler {
     context.requestPoll();
   }
 
-  /** One late job ends the pacing of all, since it cannot finish before the earlier ones. */
+  /** Returns whether some job has used half of its lag, so that log entries should not wait. */
   private boolean isLate() {
     for (JobAttempt attempt : attempts) {
       if (attempt.state != State.FINISHING
@@ -188,11 +202,11 @@ public final class JobScheduler {
     return false;
   }
 
-  private void advanceJobs(boolean isLate) {
+  private void advanceJobs() {
     if (attempts.isEmpty()) {
       return;
     }
-    boolean isPaced = !isLate && directory.isCreated() && !host.isUrgent();
+    boolean hasNewRate = pacer.updateRate(attempts, directory.isCreated() && !host.isUrgent());
     long completedStep = host.getCompletedStep();
     int blockedProviders = 0;
     for (JobAttempt attempt : attempts) {
@@ -202,24 +216,24 @@ public final class JobScheduler {
       } else if (attempt.state == State.PLANNED
           && (blockedProviders & providerBit) == 0
           && attempt.job.planStep() <= completedStep) {
-        blockedProviders |= tryStartJob(attempt, isPaced) ? 0 : providerBit;
-      } else if (attempt.runningJob != null && attempt.isPaced && !isPaced) {
-        attempt.isPaced = false;
-        attempt.runningJob.removeRateLimit();
+        long delayNanos = pacer.computeStartDelayNanos(attempt);
+        if (delayNanos > 0) {
+          schedulePoll(delayNanos);
+          blockedProviders = ALL_PROVIDERS;
+        } else if (!tryStartJob(attempt)) {
+          blockedProviders |= providerBit;
+        }
+      } else if (attempt.runningJob != null && hasNewRate) {
+        attempt.runningJob.setBytesPerSecond(pacer.getBytesPerSecond());
       }
     }
   }
 
-  private boolean tryStartJob(JobAttempt attempt, boolean isPaced) {
+  private boolean tryStartJob(JobAttempt attempt) {
     int provider = attempt.job.provider();
     if (runningJobCounts[provider] == MAX_RUNNING_JOBS_PER_PROVIDER
         || (runningJobCounts[provider] > 0
             && runningOutputBytes[provider] + attempt.outputBytes > MAX_RUNNING_OUTPUT_BYTES)) {
-      return false;
-    }
-    long delayNanos = isPaced ? pacer.getStartDelayNanos(provider) : 0;
-    if (delayNanos > 0) {
-      schedulePoll(delayNanos);
       return false;
     }
     // There is no layout while the provider's retry budget is spent.
@@ -233,11 +247,11 @@ public final class JobScheduler {
     runningOutputBytes[provider] += attempt.outputBytes;
     attempt.enterState(State.RUNNING, context.nanoTime());
     attempt.arrays = specification.outputs().stream().map(JobSpecification.Output::array).toList();
-    attempt.isPaced = isPaced;
+    pacer.recordStart(attempt);
     attempt.runningJob =
         runner.startJob(
             specification,
-            isPaced ? pacer.reserveRate(attempt) : JobRunner.UNLIMITED_RATE,
+            pacer.getBytesPerSecond(),
             receipts -> context.execute(() -> onJobEnded(attempt, receipts)));
     return true;
   }

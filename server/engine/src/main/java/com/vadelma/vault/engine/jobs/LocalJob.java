@@ -43,6 +43,7 @@ final class LocalJob implements JobRunner.RunningJob {
   private final @Nullable WriteReceipt[] receipts;
   private double bytesPerSecond;
   private @Nullable SlotBuffer carriedValues;
+  private boolean isWriting;
   private boolean hasEnded;
 
   LocalJob(
@@ -64,10 +65,10 @@ final class LocalJob implements JobRunner.RunningJob {
   }
 
   @Override
-  public void removeRateLimit() {
+  public void setBytesPerSecond(double rate) {
     scheduler.execute(
         () -> {
-          bytesPerSecond = JobRunner.UNLIMITED_RATE;
+          bytesPerSecond = rate;
           applyRate();
         });
   }
@@ -170,6 +171,7 @@ final class LocalJob implements JobRunner.RunningJob {
   }
 
   private void writeOutputs(SlotBuffer buffer) {
+    isWriting = true;
     int firstCarriedIndex = 0;
     for (Output output : specification.outputs()) {
       int outputIndex = transfers.size();
@@ -201,7 +203,10 @@ final class LocalJob implements JobRunner.RunningJob {
 
   private void applyRate() {
     for (Transfer transfer : transfers) {
-      transfer.setBytesPerSecond(bytesPerSecond / transfers.size());
+      transfer.setBytesPerSecond(
+          isWriting
+              ? bytesPerSecond / transfers.size()
+              : bytesPerSecond * JobRunner.READ_RATE_MULTIPLE);
     }
   }
 

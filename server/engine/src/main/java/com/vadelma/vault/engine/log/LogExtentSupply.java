@@ -10,6 +10,7 @@ import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.engine.jobs.JobScheduler;
 import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
@@ -24,6 +25,8 @@ final class LogExtentSupply {
 
   /** The spare extents cover this time at the recent rate. */
   private static final long LEAD_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final long MAX_PAD_WRITE_NANOS = MILLISECONDS.toNanos(1000);
 
   private final LeaderContext context;
   private final Proposer proposer;
@@ -115,11 +118,22 @@ final class LogExtentSupply {
         long now = context.nanoTime();
         long extentsPerLead = Math.ceilDiv(LEAD_NANOS, Math.max(1, now - lastTakeNanos));
         targetCount = Math.clamp(extentsPerLead + 1, MIN_SPARE_EXTENTS, MAX_SPARE_EXTENTS);
+        paceLogPads(open.extent, now - lastTakeNanos);
         lastTakeNanos = now;
         return open;
       }
     }
+    jobs.setLogPadRate(JobRunner.UNLIMITED_RATE);
     return null;
+  }
+
+  /** Spreads the pads of an extent over most of the time that the last one took to fill. */
+  private void paceLogPads(LogExtent extent, long intervalNanos) {
+    long writeNanos = Math.clamp(intervalNanos * 3 / 4, 1, MAX_PAD_WRITE_NANOS);
+    jobs.setLogPadRate(
+        countReadyExtents() == 0
+            ? JobRunner.UNLIMITED_RATE
+            : 1e9 * LogExtent.CELL_COUNT * extent.padBytes() / writeNanos);
   }
 
   /** A node that has restarted since its acknowledgement may have lost the pads. */

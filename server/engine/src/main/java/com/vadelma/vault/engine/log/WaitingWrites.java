@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 public interface WaitingWrites {
   long getWaitingBytes();
 
+  /** Returns the {@code admissibleBytes} below which the next batch leaves writes waiting. */
+  long getNeededBytes();
+
   /**
    * Removes the writes of one batch, or returns null if the first does not fit.
    *

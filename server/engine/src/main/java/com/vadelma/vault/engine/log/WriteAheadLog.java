@@ -47,8 +47,6 @@ public final class WriteAheadLog {
   /** The cells of the batches that are sent or proposed, and so not yet in the directory. */
   private int unappliedCells;
 
-  private boolean isBlocked;
-
   private static final class Batch {
     final BatchContents contents;
     final OpenLogExtent extent;
@@ -86,9 +84,14 @@ public final class WriteAheadLog {
     supply = new LogExtentSupply(context, proposer, storage, jobs);
   }
 
-  /** Returns whether stores wait for memory or for the retained log, which only steps can free. */
-  public boolean isBlocked() {
-    return isBlocked && hasWaitingWrites();
+  /** Returns whether stores wait for the write-back of the oldest dirty blocks. */
+  public boolean isLogFull() {
+    return hasWaitingWrites() && computeLogBytes() < writes.getNeededBytes();
+  }
+
+  /** Returns whether stores wait for pinned blocks to leave the window. */
+  public boolean isMemoryFull() {
+    return hasWaitingWrites() && computeMemoryBytes() < writes.getNeededBytes();
   }
 
   public boolean hasWaitingWrites() {
@@ -123,9 +126,8 @@ public final class WriteAheadLog {
     if (extent == null) {
       return false;
     }
-    long admissibleBytes = computeAdmissibleBytes();
+    long admissibleBytes = Math.min(computeLogBytes(), computeMemoryBytes());
     BatchContents contents = writes.takeBatch(MAX_BATCH_BYTES, admissibleBytes);
-    isBlocked = contents == null || admissibleBytes < neededBytes;
     if (contents == null) {
       return false;
     }
@@ -155,15 +157,18 @@ public final class WriteAheadLog {
     return SizeLadder.roundUp(Math.ceilDiv(byteCount, SHARE_BYTES));
   }
 
-  /** Returns the bytes that keep the pinned blocks in the cache, and the dirty ones in the log. */
-  private long computeAdmissibleBytes() {
+  /** Returns the bytes that can be appended before a dirty block would leave the retained log. */
+  private long computeLogBytes() {
     long logCells =
         context.directory.getMaxLogAgeCells()
             - context.directory.getOldestDirtyAgeCells()
             - unappliedCells;
     // Padding adds up to a quarter.
-    long logBytes = (logCells - SizeLadder.MIN_SIZE) * SHARE_BYTES * 4 / 5;
-    return Math.min(logBytes, cache.getPinnableBytes() - (long) unappliedCells * SHARE_BYTES);
+    return (logCells - SizeLadder.MIN_SIZE) * SHARE_BYTES * 4 / 5;
+  }
+
+  private long computeMemoryBytes() {
+    return cache.getPinnableBytes() - (long) unappliedCells * SHARE_BYTES;
   }
 
   private @Nullable OpenLogExtent selectExtent(int cellCount) {

@@ -114,6 +114,12 @@ final class StoreQueue implements WaitingWrites {
   }
 
   @Override
+  public long getNeededBytes() {
+    return Math.min(waitingBytes, PendingStore.MAX_PART_BYTES)
+        + (uploads.isEmpty() ? 0 : UPLOAD_MARGIN_BYTES);
+  }
+
+  @Override
   public @Nullable BatchContents takeBatch(int maxBytes, long admissibleBytes) {
     var batch = new StoreBatch();
     long now = context.nanoTime();

@@ -61,7 +61,7 @@ public final class RoundClock {
   }
 
   private boolean needsTicks() {
-    return isInUse() || rounds.computeWriteOnlySteps(false) > 0;
+    return isInUse() || rounds.computeWriteOnlySteps() > 0;
   }
 
   /** Sends what need not wait for a tick, and starts the ticks if they are needed. */
@@ -96,7 +96,7 @@ public final class RoundClock {
     log.proposeBatches();
     log.markBatchesLate();
     if (storage.getUnreachableProviders().isEmpty()) {
-      rounds.proposeRound(isInUse(), log.isBlocked());
+      rounds.proposeRound(isInUse());
     }
     // A log entry also confirms the term, in case the heartbeats were lost.
     if (proposer.hasQueuedWork() || !barrier.isConfirmed(previousWaiterTicket)) {

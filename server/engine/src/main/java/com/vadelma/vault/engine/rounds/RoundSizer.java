@@ -11,7 +11,14 @@ import com.vadelma.vault.engine.core.SizeLadder;
  */
 final class RoundSizer {
   private static final int MAX_BASE_STEPS = 256;
-  private static final long PERIOD_NANOS = SECONDS.toNanos(30);
+  private static final long MAX_PERIOD_NANOS = SECONDS.toNanos(30);
+
+  /**
+   * The period after a rise, which then doubles. A rise measures one second, often of a cold cache,
+   * and its cover would otherwise add half to the shard's writes for a whole period.
+   */
+  private static final long MIN_PERIOD_NANOS = SECONDS.toNanos(4);
+
   private static final long BACKLOG_NANOS = SECONDS.toNanos(1);
 
   /** A burst shows the rough number of waiting blocks, so it needs more than a chart has. */
@@ -26,6 +33,7 @@ final class RoundSizer {
 
   private int baseSteps;
   private long roundCount;
+  private long periodNanos = MAX_PERIOD_NANOS;
 
   private final class Interval {
     long startNanos;
@@ -65,12 +73,14 @@ final class RoundSizer {
     if (waitingCount <= baseSteps) {
       backlog.restart(nowNanos, missedCount);
     }
-    if (nowNanos - period.startNanos >= PERIOD_NANOS) {
+    if (nowNanos - period.startNanos >= periodNanos) {
+      periodNanos = Math.min(2 * periodNanos, MAX_PERIOD_NANOS);
       baseSteps = period.computeSteps(missedCount);
       period.restart(nowNanos, missedCount);
     }
     if (nowNanos - backlog.startNanos >= BACKLOG_NANOS) {
       baseSteps = Math.max(baseSteps, backlog.computeSteps(missedCount));
+      periodNanos = MIN_PERIOD_NANOS;
       period.restart(nowNanos, missedCount);
       backlog.restart(nowNanos, missedCount);
     }

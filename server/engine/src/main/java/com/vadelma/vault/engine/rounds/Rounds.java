@@ -9,6 +9,8 @@ import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.engine.core.SizeLadder;
+import com.vadelma.vault.engine.jobs.JobScheduler;
+import com.vadelma.vault.engine.log.WriteAheadLog;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -27,6 +29,8 @@ public final class Rounds {
   private final BlockCache cache;
   private final MissedBlocks misses;
   private final StepReader reader;
+  private final WriteAheadLog log;
+  private final JobScheduler jobs;
   private final RoundSizer sizer;
 
   /** The first steps of the committed rounds whose slots are being read, in order. */
@@ -42,12 +46,16 @@ public final class Rounds {
       Proposer proposer,
       BlockCache cache,
       MissedBlocks misses,
-      StepReader reader) {
+      StepReader reader,
+      WriteAheadLog log,
+      JobScheduler jobs) {
     this.context = context;
     this.proposer = proposer;
     this.cache = cache;
     this.misses = misses;
     this.reader = reader;
+    this.log = log;
+    this.jobs = jobs;
     directory = context.directory;
     int inheritedSteps =
         directory.listWindowRounds().reversed().stream()
@@ -63,9 +71,10 @@ public final class Rounds {
     return readingSteps.isEmpty() ? directory.getStepCount() : readingSteps.getLong(0);
   }
 
-  /** Returns whether misses wait for pinned blocks to leave the window. */
+  /** Returns whether requests wait for pinned blocks to leave the window. */
   public boolean isMemoryFull() {
-    return misses.getWaitingCount() > 0 && cache.getPinnableBytes() < StoredArray.SHARE_BYTES;
+    return log.isMemoryFull()
+        || (misses.getWaitingCount() > 0 && cache.getPinnableBytes() < StoredArray.SHARE_BYTES);
   }
 
   /** Returns whether the next round must wait for a job. */
@@ -74,14 +83,16 @@ public final class Rounds {
   }
 
   /** Returns the steps that keep dirty blocks few and young, or that advance the window. */
-  public int computeWriteOnlySteps(boolean isLogBlocked) {
+  public int computeWriteOnlySteps() {
     int period = directory.getEvictionPeriod();
-    long excess =
-        Math.max(
-                directory.getDirtyBlockCount() - period / 3,
-                (directory.getOldestDirtyAgeCells() - period) / 4)
-            - unappliedWriteBackCount;
-    if (isLogBlocked || isMemoryFull() || directory.hasDirtyBlockBeforeRefresh()) {
+    int dirtyCount = directory.getDirtyBlockCount() - unappliedWriteBackCount;
+    long lateCells = directory.getOldestDirtyAgeCells() - period;
+    long excess = Math.max(dirtyCount - period / 3, lateCells / 4 - unappliedWriteBackCount);
+    if (log.isLogFull() || directory.hasDirtyBlockBeforeRefresh()) {
+      excess = Math.max(excess, Math.min(UNBLOCKING_STEPS, dirtyCount + SizeLadder.MIN_SIZE - 1));
+    }
+    // Only a finished job frees memory. While one runs, more steps would only slow it down.
+    if (isMemoryFull() && !jobs.hasUnfinishedJobs()) {
       excess = Math.max(excess, UNBLOCKING_STEPS);
     }
     return roundDown(Math.clamp(excess, 0, Command.Round.MAX_STEPS));
@@ -96,7 +107,7 @@ public final class Rounds {
    *
    * @param isInUse whether clients have sent requests lately, so that it needs reading steps
    */
-  public void proposeRound(boolean isInUse, boolean isLogBlocked) {
+  public void proposeRound(boolean isInUse) {
     int headroom =
         Math.min(Command.Round.MAX_STEPS, directory.getStepHeadroom() - unappliedStepCount);
     int readingCount = 0;
@@ -111,8 +122,7 @@ public final class Rounds {
     if (readingCount > headroom || unappliedRoundCount + readingSteps.size() >= MAX_OPEN_ROUNDS) {
       return;
     }
-    int writeOnlyCount =
-        Math.min(computeWriteOnlySteps(isLogBlocked), roundDown(headroom - readingCount));
+    int writeOnlyCount = Math.min(computeWriteOnlySteps(), roundDown(headroom - readingCount));
     int stepCount = readingCount + writeOnlyCount;
     if (stepCount == 0) {
       return;

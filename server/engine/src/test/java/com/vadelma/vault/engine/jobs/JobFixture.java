@@ -134,9 +134,9 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
       JobRunner.RunningJob job = runner.startJob(specification, bytesPerSecond, onComplete);
       return new JobRunner.RunningJob() {
         @Override
-        public void removeRateLimit() {
-          rateLimitRemovalCount++;
-          job.removeRateLimit();
+        public void setBytesPerSecond(double rate) {
+          rateLimitRemovalCount += rate == JobRunner.UNLIMITED_RATE ? 1 : 0;
+          job.setBytesPerSecond(rate);
         }
 
         @Override

@@ -133,7 +133,7 @@ class JobSchedulingTest {
   }
 
   @Test
-  void pacingEndsWhenHalfOfTheLagIsUsed() {
+  void pacingEndsInTheSecondHalfOfTheLag() {
     var fixture = new JobFixture(PadFormat.FULL, 0);
     var workload = new BlockWorkload(fixture);
     fixture.isUrgent = false;
@@ -145,7 +145,8 @@ class JobSchedulingTest {
           fixture.advanceTime(Duration.ofMillis(100));
           return fixture.rateLimitRemovalCount > 0;
         });
-    assertThat(fixture.directory.getStepCount()).isEqualTo((job.dueClock() + job.deadline()) / 2);
+    assertThat(fixture.directory.getStepCount())
+        .isStrictlyBetween((job.dueClock() + job.deadline()) / 2, job.deadline());
   }
 
   /** Takes 1,280 steps a second, and returns when the job has just started. */

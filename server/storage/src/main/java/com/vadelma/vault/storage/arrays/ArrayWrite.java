@@ -31,6 +31,11 @@ final class ArrayWrite implements ArrayStore.Transfer {
   static final int MAX_PUT_BYTES = 512 << 10;
   static final int MAX_PUTS_IN_FLIGHT = 4;
 
+  /** A paced chunk has the bytes of this time, since small syncs queue behind it on a disk. */
+  private static final double CHUNK_SECONDS = 0.008;
+
+  private static final int MIN_PUT_BYTES = 64 << 10;
+
   /** Outlasts three pauses of 200 ms. */
   static final long MAX_STRAGGLER_NANOS = MILLISECONDS.toNanos(750);
 
@@ -147,7 +152,9 @@ final class ArrayWrite implements ArrayStore.Transfer {
 
   private long sendChunk() {
     int maxItemCount = Math.min(MAX_PUT_ITEMS, MAX_PUT_BYTES / itemBytes);
-    int itemCount = Math.min(maxItemCount, stripeCount - nextStripe);
+    double pacedBytes = pacer.getBytesPerSecond() * CHUNK_SECONDS / layout.width();
+    int pacedItemCount = (int) (Math.max(pacedBytes, MIN_PUT_BYTES) / itemBytes);
+    int itemCount = Math.min(Math.min(maxItemCount, pacedItemCount), stripeCount - nextStripe);
     int putBytes = itemCount * itemBytes;
     int width = layout.width();
     byte[][] buffers = context.getColumnBuffers();

@@ -38,6 +38,10 @@ final class Pacer {
     }
   }
 
+  double getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
   /** Schedules one chunk, unless one is scheduled already. */
   void scheduleChunk() {
     if (isScheduled) {

@@ -1,0 +1,49 @@
+# Pacing jobs, and the steps that unblock requests
+
+## The problem
+
+The first run of the oblivious engine on a real cluster (3d7b06d4; 32 cores, six nodes per provider, 310,000 records, full pads) had two states at 20,000 `hospital` operations/s.
+Each line is a new cluster, 15 s directly after a saturated window. Pairs are p50 / p99 in ms.
+
+| Fetch | Store | Disk KB per operation |
+| --- | --- | --- |
+| 5.5 / 226 | 150 / 294 | 34.6 |
+| 4.5 / 20 | 12 / 39 | 28.1 |
+| 5.3 / 235 | 157 / 313 | 35.0 |
+
+The model has 18 KB. Saturated, the same clusters served 32,700, 17,600 and 30,500/s, at 23.5, 35.5 and 23.3 KB. The device wrote about 700 MB/s in all of these but the good one,
+and a store waited 23 to 62 ms for its put and as long for its commit. So the engine wrote more whenever the disk was slow, which kept it slow.
+
+## Method
+
+The production classes ran in virtual time on one shard of 100,000 records with a cache of 10 MiB. All puts and commits queued at one first-in, first-out disk of 230 MB/s, a third of the real one.
+The load was 6,700 operations/s with `hospital`'s hit rate. That disk is a model, and each row is one deterministic run. *Steady* is a window of 5 s after the rounds' size had settled.
+*After a stall* is the 4 s after one second at 100 MB/s.
+
+| Change, added to those above | Steady: fetch p99; store p99 | KB per operation | After a stall: the same |
+| --- | --- | --- | --- |
+| Each provider's jobs at twice their mean rate; log pads at 64 MB/s or more | 114; 261 | 19.5 | 512; 665 |
+| One rate for all jobs of a shard, and log pads spread over their extent's lifetime | 41; 79 | 19.5 | 125; 203 |
+| Chunks of 8 ms, no empty steps beside running jobs, and 1 MiB reserved for the lag | 13; 20 | 20.7 | 100; 138 |
+
+The last row's three changes were not timed separately. The reserve shortens the eviction period by a tenth, which costs the additional bytes.
+
+## Causes
+
+- **Separate rates add up.** The three pad providers share one clock, so their jobs are due together, and the three pad arrays of a log extent are written together. Each stream at twice its own mean
+  exceeded the disk, although the mean used 60% of it. Jobs finish in order anyway, so they now take turns at one rate: 1.15 times the mean, or what the nearest deadline needs.
+- **A chunk is a burst.** Puts of 512 KiB to six nodes are 3 MB, whatever the rate. A chunk now has the bytes of 8 ms.
+- **Unblocking steps fed the fault.** The specification takes 256 write-only steps per round while requests wait for memory. Memory is full when jobs are late, and each further step is more work for those jobs.
+  Such steps are now taken only while no job is unfinished, and for a full log only as many as there are dirty blocks.
+- **The lag needs memory.** The period of 0.6 times the cache assumes a lag of T/8, and a small shard has T/2. With paced jobs its pinned blocks were at 93% of the cache, by calculation.
+- **A cold second set the size of rounds for 30 s.** After loading, the hit rate is low for a moment, and the rise that follows gave 0.88 to 0.99 reading steps per operation instead of 0.6: 27 to 30 KB.
+  The first period after a rise is now 4 s, and doubles up to 30. The rise is public, and needs over 1,300 missed blocks a second, beside which a chart of 82 blocks moves a mean of 4 s by 1.5%.
+
+## A wrong guess
+
+The first guess was that hedges on incomplete columns caused the additional traffic. The counts of steps explained it without them.
+
+## The exact test
+
+Two runs with equal requests and other secrets first differed after 153 rounds. A job's rate followed the slots that it had to read, and so the buckets that rounds had revealed. Providers know those, so nothing leaked.
+The rate now counts whole inputs, so that the exact test can hold.
