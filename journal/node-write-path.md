@@ -27,6 +27,39 @@ The node now turns that off, for 12 MiB of resident memory. The first row of the
 
 **Large items.** A log batch has up to 512 KiB, and a node under 256 MiB has smaller log segments. Raising the least segment size would have raised such a node's reserve. Instead, an item that does not fit gets a larger file.
 
+## Small syncs on a saturated shared disk
+
+In a cluster of 24 nodes on one disk, small syncs took 30 to 70 ms once the device was saturated. Each node has three bulk streams, and each puts a whole commit into the device's queue, which is served in order.
+[An I/O class did not help](shared-disk.md), probably because the virtual device accepts 256 requests at once.
+
+So a node now writes a bulk commit in parts, and waits for each with `sync_file_range` under one lock. One `fdatasync` still ends the commit. The excess then waits in the nodes' own queues.
+
+A program drove 24 `FileDisk`s with two threads each, which wrote and synced 512 KiB without a pause, over 13 GiB. Six more threads synced 16 KiB every 6 ms. The limit changed every 3 s. Cells are medians of five windows.
+
+| Limit, KiB | MiB/s | Small sync, p50 / p99 ms | Range of the p99 | CPU ms per MiB |
+| --- | --- | --- | --- | --- |
+| None | 891 | 20.5 / 76 | 39 to 142 | 0.56 |
+| 256 | 938 | 13.3 / 67 | 26 to 97 | 0.76 |
+| **128** | 1,067 | 6.8 / 15.6 | 7.5 to 29 | 1.00 |
+| 64 | 831 | 4.9 / 11.6 | 5.5 to 14 | 1.45 |
+
+The added 0.44 ms is a tenth of what a node spends on a MiB. In a C version over 4 GiB, which the host caches, the device took 2,900 MiB/s; 128 KiB lowered that to 2,600, and 64 KiB to 2,000.
+A limit that halved whenever a part took over 2 ms, and otherwise grew, was no better than 128 KiB: 6.1 to 7.1 ms at the median, against 4.0 to 6.8.
+
+Only `cluster start` sets the limit. On a node's own disk the queue holds three commits at most, and a network disk with a latency of 1 ms would take under 128 MiB/s. A whole cluster was not measured with it.
+
+## Bytes
+
+One shard of 100,000 records ran `hospital` at 11,000 operations/s on 24 nodes. Its gateway sent 233 MB/s of arrays, log batches and gets, and the nodes wrote 236 MB/s to their files. Block events of 12 nodes showed only the inode block beyond that.
+
+| Stream | Inode blocks, per byte of data at the device |
+| --- | --- |
+| `LOG` | 4.7% |
+| `LOG_PADS`, `DATA`, `PADS` | 1.0, 0.9, 0.7% |
+
+Nothing was compacted. After the load phase, zeroing the surplus files added 8 MB/s for under a minute. So the nodes add 2 to 3%, and the rest of the 21 KB per operation is the engine's.
+`write_bytes` in `/proc/PID/io` suggests a factor of 1.6, but it counts a whole folio whenever a clean one is written to.
+
 ## Tried, and not adopted
 
 | Option | Result |
@@ -47,5 +80,3 @@ At 30 MiB/s and 100 log batches a second, a node takes 0.18 cores, and writes 1.
 
 In a cluster of one shard and 12 nodes at 800 operations/s, the nodes took 0.67 cores without their compilers. Half was the interactive loops, in which the largest item is being woken (16%), and reading slots
 is 7%. So at low rates only fewer messages help. The item store is not the limit in any of these profiles, and stays.
-
-The disk's own limit was not measured: no run exceeded about 170 MiB/s.

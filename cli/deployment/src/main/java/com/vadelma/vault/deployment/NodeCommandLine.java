@@ -24,6 +24,7 @@ final class NodeCommandLine {
   private static final int MAX_PROVIDER_YOUNG_GENERATION_MIB = 128;
   private static final int MIN_HEAP_MIB = 256;
   private static final int COMMIT_INTERVAL_MILLIS = 32;
+  private static final int BULK_WINDOW_BYTES = 128 << 10;
 
   private NodeCommandLine() {}
 
@@ -53,6 +54,7 @@ final class NodeCommandLine {
         command.add("-XX:NewSize=" + youngMib + "m");
         // The nodes share a disk, so they commit flushes in turn; see journal/shared-disk.md.
         command.add("-Dvadelma.commit.interval.millis=" + COMMIT_INTERVAL_MILLIS);
+        command.add("-Dvadelma.bulk.window.bytes=" + BULK_WINDOW_BYTES);
       }
     }
     String variable = "VADELMA_" + node.role().toUpperCase(Locale.ROOT) + "_OPTS";

@@ -36,6 +36,11 @@ public sealed interface Request {
       /** Bulk writes of arrays of pads, which outlive the arrays of {@link #DATA} several times. */
       PADS;
 
+      /** Returns whether no client waits for the puts. */
+      public boolean isBulk() {
+        return this != LOG && this != BACKUP;
+      }
+
       /** Returns whether the shares are deleted within seconds under load. */
       public boolean isShortLived() {
         return this == LOG || this == LOG_PADS;

@@ -23,7 +23,7 @@ public record CommitSchedule(Duration interval, int port) {
 
   /** Returns the time from {@code nowNanos} until {@code stream} may commit. */
   long computeDelayNanos(Stream stream, long nowNanos) {
-    if (!interval.isPositive() || stream == Stream.LOG || stream == Stream.BACKUP) {
+    if (!interval.isPositive() || !stream.isBulk()) {
       return 0;
     }
     int phaseIndex = 2 * port + (stream == Stream.LOG_PADS ? 1 : 0);

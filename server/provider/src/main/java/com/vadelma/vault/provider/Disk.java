@@ -41,6 +41,11 @@ public interface Disk {
     /** Writes all of {@code buffer}. On failure, any part of it may have been written. */
     void write(ByteBuffer buffer, long position) throws IOException;
 
+    /** Like {@link #write}, for bytes that no client waits for. It may wait for the device. */
+    default void writeBulk(ByteBuffer buffer, long position) throws IOException {
+      write(buffer, position);
+    }
+
     /**
      * Makes all earlier writes durable.
      *

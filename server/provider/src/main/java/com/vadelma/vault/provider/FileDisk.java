@@ -1,5 +1,6 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.FileIdentity;
 import com.vadelma.vault.common.LostFileException;
@@ -17,6 +18,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,6 +36,20 @@ final class FileDisk implements Disk {
   /** Covers 64 GiB of segments. */
   private static final int FILES_PER_CHECK = 4096;
 
+  /**
+   * The system property with the most bulk bytes that a node has in the device's queue. On a
+   * saturated disk that many nodes share, 128 KiB makes small syncs about three times as fast, so
+   * {@code cluster start} sets it. The default is 0, no limit: one node's commits make no long
+   * queue, and the limit costs CPU time, and throughput on a disk with a high latency. See
+   * journal/node-write-path.md.
+   */
+  private static final String BULK_WINDOW_PROPERTY = "vadelma.bulk.window.bytes";
+
+  private final int bulkWindowBytes;
+
+  /** Held while bulk bytes are in the device's queue. */
+  private final Lock bulkLock = new ReentrantLock(true);
+
   private final Path directory;
   private final FileStore fileStore;
 
@@ -40,6 +57,16 @@ final class FileDisk implements Disk {
   private final SequencedMap<Long, ChannelFile> openFiles = new LinkedHashMap<>();
 
   FileDisk(Path directory) throws IOException {
+    this(directory, Integer.getInteger(BULK_WINDOW_PROPERTY, 0));
+  }
+
+  FileDisk(Path directory, int bulkWindowBytes) throws IOException {
+    if (bulkWindowBytes < 0 || bulkWindowBytes % StreamWriter.BLOCK_BYTES != 0) {
+      throw new ConfigException(
+          "%s is %d; set it to 0 or a multiple of %d"
+              .formatted(BULK_WINDOW_PROPERTY, bulkWindowBytes, StreamWriter.BLOCK_BYTES));
+    }
+    this.bulkWindowBytes = bulkWindowBytes;
     this.directory = directory;
     fileStore = Files.getFileStore(directory);
   }
@@ -66,7 +93,7 @@ final class FileDisk implements Disk {
         new ChannelFile(
             FileIdentity.readFrom(getPath(number)),
             FileChannel.open(getPath(number), StandardOpenOption.READ, StandardOpenOption.WRITE),
-            new PageCacheReader(getPath(number), fileStore.type().equals("tmpfs")));
+            new PageCacheFile(getPath(number), fileStore.type().equals("tmpfs")));
     synchronized (this) {
       openFiles.put(number, file);
     }
@@ -111,16 +138,16 @@ final class FileDisk implements Disk {
     return fileStore.getUsableSpace();
   }
 
-  private static final class ChannelFile implements File {
+  private final class ChannelFile implements File {
     private final FileIdentity identity;
     private final FileChannel channel;
-    private final PageCacheReader cacheReader;
+    private final PageCacheFile pageCache;
     private final AtomicLong writtenEndOffset;
 
-    ChannelFile(FileIdentity identity, FileChannel channel, PageCacheReader cacheReader) {
+    ChannelFile(FileIdentity identity, FileChannel channel, PageCacheFile pageCache) {
       this.identity = identity;
       this.channel = channel;
-      this.cacheReader = cacheReader;
+      this.pageCache = pageCache;
       writtenEndOffset = new AtomicLong(identity.minBytes());
     }
 
@@ -144,12 +171,12 @@ final class FileDisk implements Disk {
 
     @Override
     public boolean readIfCached(ByteBuffer buffer, long position) {
-      return cacheReader.tryRead(buffer, position);
+      return pageCache.tryRead(buffer, position);
     }
 
     @Override
     public void prefetch(long position, int byteCount) {
-      cacheReader.prefetch(position, byteCount);
+      pageCache.prefetch(position, byteCount);
     }
 
     @Override
@@ -159,6 +186,26 @@ final class FileDisk implements Disk {
         channel.write(buffer, origin + buffer.position());
         writtenEndOffset.accumulateAndGet(origin + buffer.position(), Math::max);
       }
+    }
+
+    @Override
+    public void writeBulk(ByteBuffer buffer, long position) throws IOException {
+      if (bulkWindowBytes == 0) {
+        write(buffer, position);
+        return;
+      }
+      // Each part is written separately, since the kernel writes back whole folios of up to 2 MiB.
+      for (int offset = 0; offset < buffer.remaining(); offset += bulkWindowBytes) {
+        int byteCount = Math.min(bulkWindowBytes, buffer.remaining() - offset);
+        write(buffer.slice(buffer.position() + offset, byteCount), position + offset);
+        bulkLock.lock();
+        try {
+          pageCache.writeBack(position + offset, byteCount);
+        } finally {
+          bulkLock.unlock();
+        }
+      }
+      buffer.position(buffer.limit());
     }
 
     @Override
@@ -173,7 +220,7 @@ final class FileDisk implements Disk {
 
     @Override
     public void close() throws IOException {
-      cacheReader.close();
+      pageCache.close();
       channel.close();
     }
   }

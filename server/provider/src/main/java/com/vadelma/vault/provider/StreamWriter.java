@@ -64,9 +64,7 @@ final class StreamWriter {
     queue =
         new AppendQueue(
             scheduler,
-            stream == Stream.LOG || stream == Stream.BACKUP
-                ? MAX_QUEUED_BYTES
-                : MAX_QUEUED_DATA_BYTES,
+            stream.isBulk() ? MAX_QUEUED_DATA_BYTES : MAX_QUEUED_BYTES,
             () ->
                 environment
                     .settings()
@@ -296,7 +294,11 @@ final class StreamWriter {
       Zeros.appendZeros(buffer, paddedBytes - buffer.position());
     }
     segment.advanceWriteOffset(buffer.position());
-    segment.file.write(buffer.flip(), offset);
+    if (stream.isBulk()) {
+      segment.file.writeBulk(buffer.flip(), offset);
+    } else {
+      segment.file.write(buffer.flip(), offset);
+    }
     segment.file.sync();
     segment.summaryBytes = isLastCommit ? summaryBytes : 0;
   }

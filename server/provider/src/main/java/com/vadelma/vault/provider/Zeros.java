@@ -26,7 +26,7 @@ final class Zeros {
       long end = Math.min(range.end(), fileBytes);
       for (long position = range.start(); position < end; position += MAX_WRITE_BYTES) {
         int byteCount = (int) Math.min(MAX_WRITE_BYTES, end - position);
-        file.write(ZEROS.slice(0, byteCount), position);
+        file.writeBulk(ZEROS.slice(0, byteCount), position);
         unsyncedBytes += byteCount;
         if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
           file.sync();

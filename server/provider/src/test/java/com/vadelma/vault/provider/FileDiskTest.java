@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDiskTest {
   @Test
@@ -64,6 +65,27 @@ class FileDiskTest {
       assertThat(file.readIfCached(ByteBuffer.allocateDirect(1024), 0)).isTrue();
       assertThat(pages.slice(8192, 1024).isLoaded()).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4096, 8192, 1 << 20})
+  void bulkWriteStoresTheSameBytesWithAnyWindow(int windowBytes, @TempDir Path directory)
+      throws IOException {
+    byte[] content = new byte[20_000];
+    new Random(1).nextBytes(content);
+    var disk = new FileDisk(directory, windowBytes);
+    try (Disk.File file = disk.createFileDurably(1)) {
+      file.write(ByteBuffer.wrap(content, 0, 100), 0);
+      file.writeBulk(ByteBuffer.wrap(content).position(100), 100);
+      file.sync();
+    }
+    assertThat(disk.getPath(1)).hasBinaryContent(content);
+  }
+
+  @Test
+  void bulkWindowOfAPartialBlockIsRefused(@TempDir Path directory) {
+    assertThatThrownBy(() -> new FileDisk(directory, 128))
+        .hasMessage("vadelma.bulk.window.bytes is 128; set it to 0 or a multiple of 4096");
   }
 
   enum Loss {

@@ -16,18 +16,19 @@ import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 
 /**
- * The reads of a file that never wait for the disk, which the JDK does not offer: Linux's {@code
- * preadv2(RWF_NOWAIT)} and {@code posix_fadvise(POSIX_FADV_WILLNEED)}. Thread-safe.
+ * The control over a file's cached pages that the JDK does not offer: Linux's {@code
+ * preadv2(RWF_NOWAIT)}, {@code posix_fadvise} and {@code sync_file_range}. Thread-safe.
  *
- * <p>A {@code FileChannel} hides its descriptor, so the first read opens a second one.
+ * <p>A {@code FileChannel} hides its descriptor, so the first call opens a second one.
  */
 @SuppressWarnings("restricted") // Calls the C library.
-final class PageCacheReader implements AutoCloseable {
+final class PageCacheFile implements AutoCloseable {
   private static final boolean IS_SUPPORTED =
       Linker.nativeLinker().defaultLookup().find("preadv2").isPresent();
   private static final int RWF_NOWAIT = 8;
   private static final int POSIX_FADV_RANDOM = 1;
   private static final int POSIX_FADV_WILLNEED = 3;
+  private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
   /** A {@code struct iovec}, of an address and a length. */
   private static final ThreadLocal<MemorySegment> IOVECS =
@@ -52,6 +53,9 @@ final class PageCacheReader implements AutoCloseable {
     static final MethodHandle FADVISE =
         Libc.linkFunction(
             "posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    static final MethodHandle SYNC_FILE_RANGE =
+        Libc.linkFunction(
+            "sync_file_range", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     /** A quarter of the process's descriptors. Reads of further files report a miss. */
     static final Semaphore DESCRIPTOR_PERMITS = new Semaphore(getDescriptorLimit() / 4);
@@ -68,7 +72,7 @@ final class PageCacheReader implements AutoCloseable {
   }
 
   /** {@code isTmpfs} names a file system that is the page cache, and refuses {@code RWF_NOWAIT}. */
-  PageCacheReader(Path path, boolean isTmpfs) {
+  PageCacheFile(Path path, boolean isTmpfs) {
     this.path = path;
     readFlags = isTmpfs ? 0 : RWF_NOWAIT;
   }
@@ -102,6 +106,25 @@ final class PageCacheReader implements AutoCloseable {
     if (openDescriptor >= 0) {
       try {
         advise(openDescriptor, position, byteCount, POSIX_FADV_WILLNEED);
+      } finally {
+        releaseDescriptor();
+      }
+    }
+  }
+
+  /**
+   * Waits until the device has taken the dirty pages of the range, which does not make them
+   * durable. Linux reports a failure once to each open descriptor, so the next sync of the channel
+   * still fails.
+   */
+  void writeBack(long position, int byteCount) {
+    int openDescriptor = acquireDescriptor();
+    if (openDescriptor >= 0) {
+      try {
+        Linux.SYNC_FILE_RANGE.invokeExact(
+            openDescriptor, position, (long) byteCount, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+      } catch (Throwable e) {
+        throw new IllegalStateException("cannot call sync_file_range", e);
       } finally {
         releaseDescriptor();
       }
