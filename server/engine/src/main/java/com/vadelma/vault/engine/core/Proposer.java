@@ -81,8 +81,11 @@ public final class Proposer {
 
   /** Makes a log entry leave after the present event, even without commands. */
   public void expediteLogEntry() {
-    isExpedited = true;
-    context.requestPoll();
+    // The poller calls this, and would poll itself without end while no log entry can leave.
+    if (!isExpedited) {
+      isExpedited = true;
+      context.requestPoll();
+    }
   }
 
   public boolean hasQueuedWork() {
