@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-provider</artifactId>
     </dependency>
     <dependency>

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ public final class Workload {
 
   private final SplittableRandom random;
   private final List<String> recordIds;
-  private final int pageBytes;
+  private final ToIntFunction<RandomGenerator> drawSize;
   private final Map<String, String> lastEtags = new HashMap<>();
   private final Set<String> emptiedRecordIds = new HashSet<>();
   private long serialNumber;
@@ -38,9 +40,15 @@ public final class Workload {
    * @param pageBytes body sizes are drawn around this size
    */
   public Workload(long seed, String idPrefix, int recordCount, int pageBytes) {
+    this(seed, idPrefix, recordCount, source -> drawSize(source, pageBytes));
+  }
+
+  /** Creates a workload whose body sizes, in bytes, come from {@code drawSize}. */
+  public Workload(
+      long seed, String idPrefix, int recordCount, ToIntFunction<RandomGenerator> drawSize) {
     random = new SplittableRandom(seed);
     recordIds = IntStream.range(0, recordCount).mapToObj(index -> idPrefix + index).toList();
-    this.pageBytes = pageBytes;
+    this.drawSize = drawSize;
   }
 
   public List<String> getRecordIds() {
@@ -73,7 +81,7 @@ public final class Workload {
     byte[] body =
         random.nextInt(50) == 0 && emptiedRecordIds.add(recordId)
             ? new byte[0]
-            : Bodies.createBody(serialNumber++, drawSize(), random);
+            : Bodies.createBody(serialNumber++, drawSize.applyAsInt(random), random);
     String ifMatch = mayBeConditional ? drawCondition(recordId, 30) : null;
     String ifNoneMatch =
         mayBeConditional && ifMatch == null && random.nextInt(8) == 0 ? Invocation.ANY_ETAG : null;
@@ -97,7 +105,7 @@ public final class Workload {
         && (!answer.status().isDefinite() || random.nextInt(8) == 0);
   }
 
-  private int drawSize() {
+  private static int drawSize(RandomGenerator random, int pageBytes) {
     int percentile = random.nextInt(100);
     if (percentile < 85) {
       return random.nextInt(pageBytes / 2);

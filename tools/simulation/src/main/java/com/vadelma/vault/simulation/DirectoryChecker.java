@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** Watches the log, keeps the committed directory, and checks the invariants that concern it. */
-final class DirectoryChecker {
+final class DirectoryChecker implements SimulatedRaftLog.Listener {
   private final Supplier<Directory> committed;
   private final TrafficChecker traffic;
   private final ItemNames names;
@@ -63,7 +63,8 @@ final class DirectoryChecker {
     return releaseCount;
   }
 
-  void onLogEntryProposed(String gateway, byte[] bytes) {
+  @Override
+  public void onLogEntryProposed(String gateway, byte[] bytes) {
     LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
     log.onLogEntryProposed(gateway, logEntry);
     for (Command command : logEntry.commands()) {
@@ -107,7 +108,8 @@ final class DirectoryChecker {
     }
   }
 
-  void onLogEntryCommitted(long term, byte[] bytes) {
+  @Override
+  public void onLogEntryCommitted(long term, byte[] bytes) {
     LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
     List<Result> results = committed.get().applyLogEntry(term, logEntry);
     for (int index = 0; results != null && index < results.size(); index++) {

@@ -4,7 +4,7 @@ import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 
 /** The simulated clock and its pending events. Events of one instant run in submission order. */
-final class EventQueue {
+public final class EventQueue {
   /** A run that needs more events has a livelock. */
   private final long maxEventCount;
 
@@ -21,25 +21,25 @@ final class EventQueue {
     }
   }
 
-  EventQueue(long maxEventCount) {
+  public EventQueue(long maxEventCount) {
     this.maxEventCount = maxEventCount;
   }
 
-  long getNowNanos() {
+  public long getNowNanos() {
     return nowNanos;
   }
 
   /** Returns the number of the running event, which orders events that share an instant. */
-  long getEventNumber() {
+  public long getEventNumber() {
     return executedCount;
   }
 
-  void schedule(long delayNanos, Runnable task) {
+  public void schedule(long delayNanos, Runnable task) {
     events.add(new Event(nowNanos + Math.max(0, delayNanos), submittedCount++, task));
   }
 
   /** Runs events until {@code condition} holds or the timeout passes; returns whether it holds. */
-  boolean runUntil(long timeoutNanos, BooleanSupplier condition) {
+  public boolean runUntil(long timeoutNanos, BooleanSupplier condition) {
     long deadlineNanos = nowNanos + timeoutNanos;
     while (!condition.getAsBoolean()) {
       if (events.isEmpty() || events.element().dueNanos() > deadlineNanos) {
@@ -54,7 +54,7 @@ final class EventQueue {
     return true;
   }
 
-  void runFor(long durationNanos) {
+  public void runFor(long durationNanos) {
     runUntil(durationNanos, () -> false);
   }
 }

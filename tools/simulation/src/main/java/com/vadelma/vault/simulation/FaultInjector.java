@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Injects overlapping faults for one episode, and then ends them all. Each episode draws a subset
  * of the kinds, because rare combinations are likelier in a small subset.
  */
-final class FaultInjector {
+public final class FaultInjector {
   private static final long MAX_FAULT_NANOS = MILLISECONDS.toNanos(2500);
 
   private static final int MIN_NODES_PER_PROVIDER = 3;
@@ -49,7 +49,7 @@ final class FaultInjector {
     FAIL_READS
   }
 
-  private final SimulatedCluster cluster;
+  private final ShardCluster<?> cluster;
   private final HistoryRecorder recorder;
 
   /** For each provider, the one node that may lose data in this episode. */
@@ -57,16 +57,28 @@ final class FaultInjector {
 
   private boolean ended;
 
-  FaultInjector(SimulatedCluster cluster, HistoryRecorder recorder) {
-    this.cluster = cluster;
-    this.recorder = recorder;
-    unreliableNodes =
-        IntStream.range(0, Membership.PROVIDER_COUNT)
-            .mapToObj(provider -> cluster.drawElement(cluster.getProviderNodes(provider)))
-            .toList();
+  public FaultInjector(ShardCluster<?> cluster, HistoryRecorder recorder) {
+    this(cluster, recorder, drawUnreliableNodes(cluster));
   }
 
-  void injectFaults(long durationNanos) {
+  /** {@code unreliableNodes} has, for each provider, the one node that may lose data or lie. */
+  public FaultInjector(
+      ShardCluster<?> cluster,
+      HistoryRecorder recorder,
+      List<SimulatedStorageNode> unreliableNodes) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    this.unreliableNodes = unreliableNodes;
+  }
+
+  /** Returns one random node of each provider. */
+  public static List<SimulatedStorageNode> drawUnreliableNodes(ShardCluster<?> cluster) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .mapToObj(provider -> cluster.drawElement(cluster.getProviderNodes(provider)))
+        .toList();
+  }
+
+  public void injectFaults(long durationNanos) {
     var faults = new ArrayList<>(List.of(Fault.values()));
     Collections.shuffle(faults, cluster.random);
     List<Fault> enabledFaults = faults.subList(0, cluster.random.nextInt(1, faults.size() / 2));
@@ -153,7 +165,7 @@ final class FaultInjector {
   }
 
   /** Makes one of the nodes that may lose data tell a random subset of the lies, and returns it. */
-  SimulatedStorageNode startLyingNode() {
+  public SimulatedStorageNode startLyingNode() {
     SimulatedStorageNode node = cluster.drawElement(unreliableNodes);
     Set<ReplyForger.Lie> lies = ReplyForger.drawLies(cluster.random);
     recorder.recordEvent(node.getName() + " lies: " + lies);
@@ -202,8 +214,8 @@ final class FaultInjector {
    * only the log can stop it.
    */
   private void isolateLeader() {
-    SimulatedGateway leader = cluster.drawLeader();
-    for (SimulatedGateway other : cluster.gateways) {
+    SimulatedReplica leader = cluster.drawLeader();
+    for (SimulatedReplica other : cluster.gateways) {
       if (!other.equals(leader)) {
         cluster.network.blockDirection(other.getName(), leader.getName());
       }
@@ -238,7 +250,7 @@ final class FaultInjector {
     }
   }
 
-  void loseProviderData() {
+  public void loseProviderData() {
     boolean wipes = cluster.random.nextBoolean();
     recorder.recordEvent(wipes ? "wipe a provider" : "roll back a provider");
     for (SimulatedStorageNode node : drawProviderNodes()) {
@@ -247,7 +259,7 @@ final class FaultInjector {
     }
   }
 
-  void endAllFaults() {
+  public void endAllFaults() {
     ended = true;
     recorder.recordEvent("end all faults");
     cluster.log.setProposalFailureProbability(0);

@@ -8,22 +8,22 @@ import java.util.List;
  * Checks invariant 12: whatever some nodes do, a shard without requests stops writing to the
  * others, and their disk use stays bounded.
  */
-final class IdleChecker {
+public final class IdleChecker {
   /** A leader's budget is in bytes, and a lying node can make it spend a few KB a second. */
   private static final int TIMEOUT_SECONDS = 3600;
 
   private static final int QUIET_SECONDS = 30;
 
-  private final SimulatedCluster cluster;
+  private final ShardCluster<?> cluster;
   private final List<SimulatedStorageNode> healthyNodes;
 
-  IdleChecker(SimulatedCluster cluster, List<SimulatedStorageNode> healthyNodes) {
+  public IdleChecker(ShardCluster<?> cluster, List<SimulatedStorageNode> healthyNodes) {
     this.cluster = cluster;
     this.healthyNodes = healthyNodes;
   }
 
   /** Runs until no healthy node has received a put for {@link #QUIET_SECONDS}. */
-  void waitUntilWritesStop(long maxBytesPerNode) {
+  public void waitUntilWritesStop(long maxBytesPerNode) {
     // With a short erasure deadline, the sweep never stops for long.
     boolean mustStop = cluster.scenario.settings().erasureDeadlineSeconds() > TIMEOUT_SECONDS;
     int quietSeconds = 0;

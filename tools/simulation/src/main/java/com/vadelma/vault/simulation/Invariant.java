@@ -3,7 +3,7 @@ package com.vadelma.vault.simulation;
 import java.util.function.Supplier;
 
 /** What the simulation checks beside the history rules. The numbers are the design's invariants. */
-enum Invariant {
+public enum Invariant {
   /**
    * 1: no slot is proposed before each provider has acknowledged two copies of its share, or k + 1
    * pieces of its stripe.
@@ -91,12 +91,24 @@ enum Invariant {
   DROP_FOLLOWS_ACTIVATION,
   /** After a split, each shard holds only the records that it serves. */
   SHARD_HOLDS_ONLY_ITS_RECORDS,
-  /** The sweep keeps the stored slots bounded. */
+  /** No put names an extent before the command that assigns the name has committed. */
+  NAME_COMMITS_BEFORE_PUT,
+
+  /** No get selects a slot before a round or job that reads it has committed. */
+  SLOT_READ_FOLLOWS_COMMIT,
+
+  /** No two steps select the same slot of an array. */
+  SLOT_SELECTED_ONCE,
+
+  /** Once a shard is idle, no node holds an extent that the directory has released. */
+  NO_LEFTOVER_EXTENTS,
+
+  /** The stored slots are bounded by the live data. */
   SPACE_IS_BOUNDED;
 
   /** A broken invariant, which ends the run. */
-  static final class ViolatedException extends RuntimeException {
-    final Invariant invariant;
+  public static final class ViolatedException extends RuntimeException {
+    public final Invariant invariant;
 
     ViolatedException(Invariant invariant, String message) {
       super(message);
@@ -104,7 +116,7 @@ enum Invariant {
     }
   }
 
-  void check(boolean holds, Supplier<String> message) {
+  public void check(boolean holds, Supplier<String> message) {
     if (!holds) {
       throw new ViolatedException(this, message.get());
     }

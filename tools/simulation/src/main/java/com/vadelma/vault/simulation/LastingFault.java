@@ -11,7 +11,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A fault that never ends. Each run that has faults finishes under one of these. */
-record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<ReplyForger.Lie> lies) {
+public record LastingFault(
+    Failure failure, List<SimulatedStorageNode> nodes, Set<ReplyForger.Lie> lies) {
   /** Which nodes fail. */
   private enum Scope {
     ONE_NODE_OF_EACH_PROVIDER,
@@ -21,7 +22,7 @@ record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<Reply
   }
 
   /** How they fail. */
-  enum Failure {
+  public enum Failure {
     CRASH,
     /** Crashes right after a restart, before the leader may have listed the node. */
     CRASH_AFTER_RESTART,
@@ -31,7 +32,7 @@ record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<Reply
     FORGE_REPLIES
   }
 
-  static LastingFault drawFault(SimulatedCluster cluster) {
+  public static LastingFault drawFault(ShardCluster<?> cluster) {
     Scope scope = cluster.drawElement(List.of(Scope.values()));
     List<SimulatedStorageNode> providerNodes =
         cluster.getProviderNodes(cluster.random.nextInt(Membership.PROVIDER_COUNT));
@@ -54,7 +55,7 @@ record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<Reply
 
   /** Returns the nodes on {@code machineCount} random machines, or on all if there are fewer. */
   static List<SimulatedStorageNode> drawMachines(
-      SimulatedCluster cluster, List<SimulatedStorageNode> providerNodes, int machineCount) {
+      ShardCluster<?> cluster, List<SimulatedStorageNode> providerNodes, int machineCount) {
     var machines =
         new ArrayList<>(
             providerNodes.stream().map(node -> node.getMember().machine()).distinct().toList());
@@ -64,7 +65,7 @@ record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<Reply
         .toList();
   }
 
-  void injectFault(SimulatedCluster cluster) {
+  public void injectFault(ShardCluster<?> cluster) {
     for (SimulatedStorageNode node : nodes) {
       switch (failure) {
         case CRASH -> node.crash();
@@ -86,7 +87,7 @@ record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<Reply
    * Returns whether the shard must serve. Each provider needs a write quorum of healthy nodes, on
    * as many machines or on all that it has, and at most one lying node.
    */
-  boolean allowsService(Membership membership) {
+  public boolean allowsService(Membership membership) {
     return IntStream.range(0, Membership.PROVIDER_COUNT)
         .allMatch(
             provider ->

@@ -74,10 +74,7 @@ public final class MemoryDisk implements Disk {
   /** Keeps or drops each sector written since its file's last sync, independently. */
   public void losePower(RandomGenerator random) {
     for (MemoryFile file : files.values()) {
-      file.dirtySectors.stream().filter(_ -> random.nextBoolean()).forEach(file::persistSector);
-      file.dirtySectors.clear();
-      file.cached = file.durable.clone();
-      file.size = file.durableSize;
+      file.losePower(random);
     }
   }
 
@@ -87,16 +84,14 @@ public final class MemoryDisk implements Disk {
     candidates.removeIf(file -> file.size == 0);
     if (!candidates.isEmpty()) {
       MemoryFile file = candidates.get(random.nextInt(candidates.size()));
-      int position = random.nextInt(file.size);
-      file.cached[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-      file.durable[position] = file.cached[position];
+      file.flipBit(random.nextInt(file.size), random.nextInt(Byte.SIZE));
     }
   }
 
   /** Returns the first big-endian long that matches {@code filter}, at any offset of any file. */
   OptionalLong findLong(LongPredicate filter) {
     for (MemoryFile file : files.values()) {
-      var bytes = ByteBuffer.wrap(file.durable);
+      var bytes = ByteBuffer.wrap(file.getDurableBytes());
       for (int offset = 0; offset <= file.durableSize - Long.BYTES; offset++) {
         if (filter.test(bytes.getLong(offset))) {
           return OptionalLong.of(bytes.getLong(offset));
@@ -112,8 +107,9 @@ public final class MemoryDisk implements Disk {
     files.forEach(
         (number, file) -> {
           MemoryFile target = copy.new MemoryFile();
-          target.cached = file.durable.clone();
-          target.durable = file.durable.clone();
+          target.cached = file.getDurableBytes();
+          target.isShared = true;
+          file.isShared = true;
           target.size = file.durableSize;
           target.durableSize = file.durableSize;
           copy.files.put(number, target);
@@ -150,11 +146,18 @@ public final class MemoryDisk implements Disk {
     return Math.max(0, capacityBytes - getUsedBytes());
   }
 
+  /** The bytes that a write has replaced at {@code start}. */
+  private record Overwrite(int start, byte[] oldBytes) {}
+
   private final class MemoryFile implements File {
     private final BitSet dirtySectors = new BitSet();
     private final BitSet badSectors = new BitSet();
+    private final List<Overwrite> unsyncedOverwrites = new ArrayList<>();
     private byte[] cached = new byte[0];
-    private byte[] durable = new byte[0];
+
+    /** Whether a copy of the disk may have the same {@link #cached} array. */
+    private boolean isShared;
+
     private int size;
     private int durableSize;
     private boolean failsWrites;
@@ -205,8 +208,10 @@ public final class MemoryDisk implements Disk {
       }
       if (end > cached.length) {
         cached = Arrays.copyOf(cached, Math.max(end, 2 * cached.length));
-        durable = Arrays.copyOf(durable, cached.length);
+        isShared = false;
       }
+      copyIfShared();
+      unsyncedOverwrites.add(new Overwrite(start, Arrays.copyOfRange(cached, start, end)));
       buffer.get(cached, start, end - start);
       dirtySectors.set(start / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
       size = Math.max(size, end);
@@ -218,18 +223,55 @@ public final class MemoryDisk implements Disk {
       if (failsSync) {
         throw new UncheckedIOException(new IOException("Input/output error"));
       }
-      dirtySectors.stream().forEach(this::persistSector);
+      durableSize = Math.max(durableSize, Math.min(size, dirtySectors.length() * SECTOR_BYTES));
       dirtySectors.clear();
+      unsyncedOverwrites.clear();
     }
 
     @Override
     public void close() {}
 
-    private void persistSector(int sector) {
-      int start = sector * SECTOR_BYTES;
-      int end = Math.min(size, start + SECTOR_BYTES);
-      System.arraycopy(cached, start, durable, start, end - start);
-      durableSize = Math.max(durableSize, end);
+    /** The caller must not modify the result. */
+    private byte[] getDurableBytes() {
+      byte[] durable = unsyncedOverwrites.isEmpty() ? cached : cached.clone();
+      for (Overwrite overwrite : unsyncedOverwrites.reversed()) {
+        System.arraycopy(
+            overwrite.oldBytes, 0, durable, overwrite.start, overwrite.oldBytes.length);
+      }
+      return durable;
+    }
+
+    private void copyIfShared() {
+      if (isShared) {
+        cached = cached.clone();
+        isShared = false;
+      }
+    }
+
+    private void losePower(RandomGenerator random) {
+      byte[] durable = getDurableBytes();
+      for (int sector : dirtySectors.stream().filter(_ -> random.nextBoolean()).toArray()) {
+        int start = sector * SECTOR_BYTES;
+        int end = Math.min(size, start + SECTOR_BYTES);
+        System.arraycopy(cached, start, durable, start, end - start);
+        durableSize = Math.max(durableSize, end);
+      }
+      dirtySectors.clear();
+      unsyncedOverwrites.clear();
+      cached = durable;
+      size = durableSize;
+    }
+
+    /** The changed byte is durable at once. */
+    private void flipBit(int position, int bit) {
+      copyIfShared();
+      cached[position] ^= (byte) (1 << bit);
+      for (Overwrite overwrite : unsyncedOverwrites) {
+        int offset = position - overwrite.start;
+        if (offset >= 0 && offset < overwrite.oldBytes.length) {
+          overwrite.oldBytes[offset] = cached[position];
+        }
+      }
     }
   }
 }

@@ -1,6 +1,5 @@
 package com.vadelma.vault.simulation;
 
-import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -19,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Falsifies one node's replies to gateways. It never acknowledges a put that failed, which equals
  * the loss of a disk.
  */
-final class ReplyForger {
+public final class ReplyForger {
   private static final int INVENTED_LABEL_COUNT = 8;
   private static final long[] EXTREME_SIZES = {Long.MIN_VALUE, -1, 0, Long.MAX_VALUE};
 
   /** What the node falsifies. */
-  enum Lie {
+  public enum Lie {
     /** Lists extents that no gateway wrote, and shares in them. */
     INVENTED_EXTENTS,
     /** Omits and repeats extents and labels, and alters share counts and digests. */
@@ -43,12 +42,12 @@ final class ReplyForger {
     REJECTED_GETS
   }
 
-  private final SimulatedCluster cluster;
+  private final ShardCluster<?> cluster;
   private final RandomGenerator random;
   private final int provider;
   private final Set<Lie> lies;
 
-  ReplyForger(SimulatedCluster cluster, int provider, Set<Lie> lies) {
+  ReplyForger(ShardCluster<?> cluster, int provider, Set<Lie> lies) {
     this.cluster = cluster;
     random = cluster.random.split();
     this.provider = provider;
@@ -126,23 +125,10 @@ final class ReplyForger {
           summary -> new ExtentSummary(summary.extent(), random.nextInt(), random.nextLong()));
     }
     for (int count = countInventedLabels(); count > 0; count--) {
-      forged.add(new ExtentSummary(inventExtentLabel(), 1, random.nextLong()));
+      forged.add(
+          new ExtentSummary(cluster.inventExtentLabel(provider, random), 1, random.nextLong()));
     }
     return forged;
-  }
-
-  /**
-   * Returns a random label that decodes to this shard and to a valid kind. A node has no keys, but
-   * one in 2^23 of its random labels is like this one.
-   */
-  private Label inventExtentLabel() {
-    return cluster.names.computeExtentLabel(
-        provider,
-        new ItemId(
-            random.nextBoolean() ? ItemId.KIND_DATA : ItemId.KIND_BACKUP,
-            SimulatedGateway.SHARD,
-            random.nextLong(1L << ItemId.EPOCH_BITS),
-            random.nextLong(1L << 48)));
   }
 
   private List<Label> forgeLabels(List<Label> labels) {

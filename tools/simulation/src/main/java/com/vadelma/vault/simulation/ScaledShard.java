@@ -23,7 +23,7 @@ import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.api.ShardStatus;
-import com.vadelma.vault.simulation.SimulatedCluster.SeededSecureRandom;
+import com.vadelma.vault.simulation.ShardCluster.SeededSecureRandom;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * @param cacheRecordCount the capacity of each gateway's cache
  * @param thinkNanos the mean pause of a client between requests
  */
-record Scenario(
+public record Scenario(
     Kind kind,
     ShardSettings settings,
     int gatewayCount,
@@ -26,7 +26,7 @@ record Scenario(
   private static final List<Integer> NODE_COUNTS = List.of(3, 3, 4, 5, 6, 6, 7, 11);
 
   /** Which faults occur. */
-  enum Kind {
+  public enum Kind {
     /** None, so nothing may be refused and no label is read twice. */
     NO_FAULTS,
     /** Any, but only one node of each provider loses data between two repairs. */
@@ -76,7 +76,7 @@ record Scenario(
         TimeUnit.MILLISECONDS.toNanos(random.nextInt(1, 80)));
   }
 
-  boolean hasFaults() {
+  public boolean hasFaults() {
     return kind != Kind.NO_FAULTS;
   }
 }

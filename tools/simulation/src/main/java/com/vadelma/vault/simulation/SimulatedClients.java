@@ -28,7 +28,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link Workload} against the gateways' shard replicas and records the history. */
-final class SimulatedClients {
+public final class SimulatedClients {
   /** The time for which a caller may repeat an idempotency key. */
   private static final long KEY_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -42,41 +42,35 @@ final class SimulatedClients {
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int SCAN_CLIENT_COUNT = 32;
 
-  private final SimulatedCluster cluster;
+  private final ShardCluster<?> cluster;
   private final HistoryRecorder recorder;
   private final Workload workload;
   private final RecordLocator locator;
-  private final Function<RecordTag, List<SimulatedCluster>> listShards;
+  private final Function<RecordTag, List<? extends ShardCluster<?>>> listShards;
   private final Map<String, Request> firstKeyedRequests = new HashMap<>();
   private boolean recording = true;
   private boolean running;
   private boolean delaysRepetitions;
   private int activeClientCount;
 
-  SimulatedClients(SimulatedCluster cluster, HistoryRecorder recorder, String idPrefix) {
+  public SimulatedClients(ShardCluster<?> cluster, HistoryRecorder recorder, String idPrefix) {
     this(cluster, recorder, idPrefix, _ -> List.of(cluster));
   }
 
   /** {@code listShards} gives the shards that a request tries in turn, until one owns its tag. */
   SimulatedClients(
-      SimulatedCluster cluster,
+      ShardCluster<?> cluster,
       HistoryRecorder recorder,
       String idPrefix,
-      Function<RecordTag, List<SimulatedCluster>> listShards) {
+      Function<RecordTag, List<? extends ShardCluster<?>>> listShards) {
     this.listShards = listShards;
     this.cluster = cluster;
     this.recorder = recorder;
-    Scenario scenario = cluster.scenario;
-    workload =
-        new Workload(
-            cluster.random.nextLong(),
-            idPrefix,
-            scenario.recordCount(),
-            scenario.settings().pageBytes());
+    workload = cluster.createWorkload(idPrefix);
     locator = new RecordLocator(cluster.getKeyring());
   }
 
-  List<String> getRecordIds() {
+  public List<String> getRecordIds() {
     return workload.getRecordIds();
   }
 
@@ -88,7 +82,7 @@ final class SimulatedClients {
     delaysRepetitions = true;
   }
 
-  void startClients() {
+  public void startClients() {
     running = true;
     for (; activeClientCount < cluster.scenario.clientCount(); activeClientCount++) {
       sendAttempt(workload.drawRequest(), 1);
@@ -96,28 +90,38 @@ final class SimulatedClients {
   }
 
   /** Stops the clients and runs the simulation until their calls have ended. */
-  void stopClients() {
+  public void stopClients() {
     running = false;
     cluster.events.runUntil(2 * TIMEOUT_NANOS, () -> activeClientCount == 0);
   }
 
   /** Ends the records' history, because a recovery may take them back to earlier versions. */
-  void stopRecording() {
+  public void stopRecording() {
     recording = false;
   }
 
   /** Runs the simulation until every record is stored; returns false at the timeout. */
-  boolean storeAllRecords(long timeoutNanos) {
+  public boolean storeAllRecords(long timeoutNanos) {
     return sendToAllRecords(workload::createStore, timeoutNanos);
   }
 
+  /** Like {@link #storeAllRecords}, but fetches three in four records instead. */
+  public boolean storeSomeRecords(long timeoutNanos) {
+    return sendToAllRecords(
+        recordId ->
+            recordId.hashCode() % 4 == 0
+                ? workload.createStore(recordId)
+                : Request.createFetch(recordId),
+        timeoutNanos);
+  }
+
   /** Runs the simulation until every record is fetched; returns false at the timeout. */
-  boolean fetchAllRecords(long timeoutNanos) {
+  public boolean fetchAllRecords(long timeoutNanos) {
     return sendToAllRecords(Request::createFetch, timeoutNanos);
   }
 
   /** Runs the simulation until every record is deleted; returns false at the timeout. */
-  boolean deleteAllRecords(long timeoutNanos) {
+  public boolean deleteAllRecords(long timeoutNanos) {
     return sendToAllRecords(
         recordId ->
             new Request(
@@ -127,7 +131,7 @@ final class SimulatedClients {
   }
 
   /** Repeats each record's first write with an idempotency key; returns false at the timeout. */
-  boolean repeatKeyedWrites(long timeoutNanos) {
+  public boolean repeatKeyedWrites(long timeoutNanos) {
     return sendToAllRecords(
         recordId -> firstKeyedRequests.getOrDefault(recordId, Request.createFetch(recordId)),
         timeoutNanos);
@@ -207,8 +211,8 @@ final class SimulatedClients {
   }
 
   private static void submitOperation(
-      Attempt attempt, Operation operation, List<SimulatedCluster> shards) {
-    SimulatedGateway gateway = shards.getFirst().drawLeader();
+      Attempt attempt, Operation operation, List<? extends ShardCluster<?>> shards) {
+    SimulatedReplica gateway = shards.getFirst().drawLeader();
     gateway.submitOperation(
         operation,
         outcome -> {

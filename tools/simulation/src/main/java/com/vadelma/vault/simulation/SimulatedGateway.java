@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway that runs the production replica of one shard. */
-final class SimulatedGateway implements SimulatedNode {
+final class SimulatedGateway implements SimulatedReplica {
   static final int SHARD = 0;
 
   /** No multiple of a leader's tick, so that checks fall at all times between two ticks. */
@@ -142,7 +142,8 @@ final class SimulatedGateway implements SimulatedNode {
     return current.replica();
   }
 
-  boolean believesItLeads() {
+  @Override
+  public boolean believesItLeads() {
     return current.member().believesItLeads();
   }
 
@@ -171,7 +172,8 @@ final class SimulatedGateway implements SimulatedNode {
     return current.replica().listTags(partition);
   }
 
-  void submitOperation(Operation operation, Consumer<Outcome> callback) {
+  @Override
+  public void submitOperation(Operation operation, Consumer<Outcome> callback) {
     Incarnation serving = current;
     long arrivalEventNumber = cluster.events.getEventNumber();
     if (operation instanceof Operation.Write) {

@@ -15,32 +15,45 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delays, reorders, holds and drops messages. A blocked direction holds each message; when it is
  * unblocked, half of them arrive late and the others are lost.
  */
-final class SimulatedNetwork {
+public final class SimulatedNetwork {
   private static final long MAX_STRAGGLER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final EventQueue events;
   private final RandomGenerator random;
-  private final TrafficChecker checker;
   private final long meanLatencyNanos;
   private final Map<String, SimulatedStorageNode> nodesByName = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
   private final List<Runnable> heldMessages = new ArrayList<>();
   private final long[] providerDelayNanos = new long[Membership.PROVIDER_COUNT];
   private double stragglerProbability;
+  private Listener listener = new Listener() {};
+
+  /** Sees the traffic between gateways and storage nodes. */
+  public interface Listener {
+    default void onRequestSent(StorageMember node, Request request) {}
+
+    /** {@code response} is the true one, before any lie. */
+    default void onResponseSent(StorageMember node, Request request, Response response) {}
+
+    default void onReplyReceived(String receiver, StorageMember node, long sentEventNumber) {}
+  }
 
   private record Direction(String sender, String receiver) {}
 
-  SimulatedNetwork(
-      EventQueue events, RandomGenerator random, TrafficChecker checker, long meanLatencyNanos) {
+  SimulatedNetwork(EventQueue events, RandomGenerator random, long meanLatencyNanos) {
     this.events = events;
     this.random = random;
-    this.checker = checker;
     this.meanLatencyNanos = meanLatencyNanos;
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
   }
 
   void addNode(SimulatedStorageNode node) {
@@ -53,11 +66,11 @@ final class SimulatedNetwork {
   }
 
   /** Adds {@code delayNanos} to each round trip between a gateway and {@code provider}. */
-  void setProviderDelay(int provider, long delayNanos) {
+  public void setProviderDelay(int provider, long delayNanos) {
     providerDelayNanos[provider] = delayNanos;
   }
 
-  long drawLatency() {
+  public long drawLatency() {
     return random.nextDouble() < stragglerProbability
         ? random.nextLong(MAX_STRAGGLER_NANOS)
         : 1 + random.nextLong(2 * meanLatencyNanos);
@@ -82,14 +95,13 @@ final class SimulatedNetwork {
   }
 
   /** Returns the transport of the node {@code sender}, whose callbacks run in {@code process}. */
-  StorageTransport createTransport(String sender, SimulatedProcess process) {
+  public StorageTransport createTransport(String sender, SimulatedProcess process) {
     return (member, request, timeoutNanos, callback) -> {
       var exchange = new Exchange(sender, process, member, request, callback);
       if (!nodesByName.containsKey(sender)) {
-        checker.onRequestSent(member, request);
+        listener.onRequestSent(member, request);
       }
-      process.schedule(
-          timeoutNanos, () -> exchange.completeExchange(new Response.Unreachable("timeout")));
+      process.schedule(timeoutNanos, exchange.timeout);
       sendMessage(sender, member.name(), exchange.getOneWayDelay(), exchange::deliverRequest);
     };
   }
@@ -99,11 +111,23 @@ final class SimulatedNetwork {
         && blockedDirections.contains(new Direction(sender, receiver));
   }
 
-  private void sendMessage(String sender, String receiver, long delayNanos, Runnable delivery) {
+  void sendMessage(String sender, String receiver, long delayNanos, Runnable delivery) {
     if (isBlocked(sender, receiver)) {
       heldMessages.add(delivery);
     } else {
       events.schedule(delayNanos + drawLatency(), delivery);
+    }
+  }
+
+  /** Stays in the event queue after the response, so it must not retain the request's bytes. */
+  private static final class Timeout implements Runnable {
+    private @Nullable Exchange pending;
+
+    @Override
+    public void run() {
+      if (pending != null) {
+        pending.completeExchange(new Response.Unreachable("timeout"));
+      }
     }
   }
 
@@ -114,7 +138,7 @@ final class SimulatedNetwork {
     private final Request request;
     private final Consumer<Response> callback;
     private final long sentEventNumber = events.getEventNumber();
-    private boolean completed;
+    private final Timeout timeout = new Timeout();
 
     Exchange(
         String sender,
@@ -127,6 +151,7 @@ final class SimulatedNetwork {
       this.member = member;
       this.request = request;
       this.callback = callback;
+      timeout.pending = this;
     }
 
     long getOneWayDelay() {
@@ -141,7 +166,7 @@ final class SimulatedNetwork {
           isFromGateway,
           response -> {
             if (isFromGateway) {
-              checker.onResponseSent(member, request, response);
+              listener.onResponseSent(member, request, response);
             }
             sendResponse(isFromGateway ? node.applyLies(request, response) : response);
           });
@@ -156,10 +181,10 @@ final class SimulatedNetwork {
     }
 
     void completeExchange(Response response) {
-      if (!completed) {
-        completed = true;
+      if (timeout.pending != null) {
+        timeout.pending = null;
         if (response instanceof Response.Reply) {
-          checker.onReplyReceived(sender, member, sentEventNumber);
+          listener.onReplyReceived(sender, member, sentEventNumber);
         }
         callback.accept(response);
       }

@@ -1,7 +1,7 @@
 package com.vadelma.vault.simulation;
 
 /** A gateway or storage node, as faults see it. */
-interface SimulatedNode {
+public interface SimulatedNode {
   String getName();
 
   SimulatedProcess getProcess();

@@ -4,7 +4,7 @@ import com.vadelma.vault.common.Scheduler;
 import java.util.ArrayDeque;
 
 /** One incarnation of a node: a thread that can be paused, resumed and killed. */
-final class SimulatedProcess implements Scheduler {
+public final class SimulatedProcess implements Scheduler {
   private final EventQueue events;
   private final long clockOriginNanos;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
@@ -40,11 +40,11 @@ final class SimulatedProcess implements Scheduler {
     }
   }
 
-  boolean isAlive() {
+  public boolean isAlive() {
     return alive;
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return alive && !paused;
   }
 
@@ -59,7 +59,7 @@ final class SimulatedProcess implements Scheduler {
     }
   }
 
-  void kill() {
+  public void kill() {
     alive = false;
   }
 }

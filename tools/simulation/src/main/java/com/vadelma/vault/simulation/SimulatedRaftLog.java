@@ -7,8 +7,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * election keeps a random prefix of the uncommitted log entries. A deposed leader is told late, and
  * not at all while it is cut off; its proposals vanish. Members apply log entries with a lag, take
  * checkpoints, restart from them, and install those of others.
+ *
+ * <p>Only the majority that elects a leader learns its term at once. The other members still answer
+ * the heartbeats of the deposed leader, and an answer may arrive long after it has become outdated.
  */
-final class SimulatedRaftLog {
+public final class SimulatedRaftLog {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int ELECTION_ODDS = 4;
   private static final int CHECKPOINT_ODDS = 30;
@@ -28,7 +33,6 @@ final class SimulatedRaftLog {
   private final EventQueue events;
   private final RandomGenerator random;
   private final SimulatedNetwork network;
-  private final DirectoryChecker checker;
   private final List<Member> members = new ArrayList<>();
   private final List<Proposal> logEntries = new ArrayList<>();
   private int committedCount;
@@ -39,21 +43,33 @@ final class SimulatedRaftLog {
   private boolean opensOldExtents;
   private boolean omitsCopyDigests;
   private double proposalFailureProbability;
+  private double heartbeatLossProbability;
+  private Listener listener = new Listener() {};
+
+  /** Sees each log entry when a member proposes it, and once when it commits. */
+  public interface Listener {
+    default void onLogEntryProposed(String gateway, byte[] bytes) {}
+
+    default void onLogEntryCommitted(long term, byte[] bytes) {}
+  }
 
   private record Proposal(long term, byte[] bytes, Member proposer, long proposedEventNumber) {}
 
   private record StoredCheckpoint(int appliedCount, byte[] bytes) {}
 
-  SimulatedRaftLog(
-      EventQueue events,
-      RandomGenerator random,
-      SimulatedNetwork network,
-      DirectoryChecker checker) {
+  SimulatedRaftLog(EventQueue events, RandomGenerator random, SimulatedNetwork network) {
     this.events = events;
     this.random = random;
     this.network = network;
-    this.checker = checker;
     events.schedule(0, this::runTick);
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  public void setHeartbeatLossProbability(double probability) {
+    heartbeatLossProbability = probability;
   }
 
   /** Makes each proposal, with {@code probability}, report a failure, lost or not. */
@@ -72,11 +88,12 @@ final class SimulatedRaftLog {
   }
 
   /** Joins a gateway's new process, in place of its previous one if {@code name} is known. */
-  Member addMember(String name, SimulatedProcess process, LogStateMachine stateMachine) {
+  public Member addMember(String name, SimulatedProcess process, LogStateMachine stateMachine) {
     var member = new Member(name, process, stateMachine);
     for (Member previous : List.copyOf(members)) {
       if (previous.name.equals(name)) {
         members.remove(previous);
+        member.knownTerm = previous.knownTerm;
         boolean isWiped = previous.checkpoint == null || random.nextInt(4) == 0;
         member.installCheckpoint(isWiped ? initialCheckpoint : previous.checkpoint);
       }
@@ -86,7 +103,7 @@ final class SimulatedRaftLog {
   }
 
   /** Discards the log. All members must be dead; their successors start from {@code state}. */
-  void restartFrom(byte[] state) {
+  public void restartFrom(byte[] state) {
     logEntries.clear();
     committedCount = 0;
     leader = null;
@@ -106,6 +123,13 @@ final class SimulatedRaftLog {
         .clear();
     Member elected = candidates.get(random.nextInt(candidates.size()));
     long electedTerm = ++term;
+    // The previous leader votes last, so that it usually does not know that it is deposed.
+    members.stream()
+        .filter(other -> !other.equals(elected) && areConnected(elected, other))
+        .sorted(Comparator.comparing(other -> other.equals(leader)))
+        .limit(members.size() / 2)
+        .forEach(voter -> voter.knownTerm = electedTerm);
+    elected.knownTerm = electedTerm;
     leader = elected;
     elected.process.schedule(network.drawLatency(), () -> elected.startLeading(electedTerm));
   }
@@ -146,20 +170,24 @@ final class SimulatedRaftLog {
     for (; committedCount < count; committedCount++) {
       Proposal logEntry = logEntries.get(committedCount);
       logEntry.proposer().lastCommittedEventNumber = logEntry.proposedEventNumber();
-      checker.onLogEntryCommitted(logEntry.term(), logEntry.bytes());
+      listener.onLogEntryCommitted(logEntry.term(), logEntry.bytes());
     }
     int applicableCount = committedCount;
     current.process.execute(() -> current.applyLogEntries(applicableCount));
   }
 
   /** One process's membership. */
-  final class Member implements ReplicatedLog {
+  public final class Member implements ReplicatedLog {
     private final String name;
     private final SimulatedProcess process;
     private final LogStateMachine stateMachine;
     private @Nullable StoredCheckpoint checkpoint;
     private int appliedCount;
     private long lastCommittedEventNumber;
+    private long lastConfirmedEventNumber;
+
+    /** The highest term in which this member has voted or heard from a leader. */
+    private long knownTerm;
 
     /** The term in which this member believes that it leads, or 0. */
     private long leadingTerm;
@@ -170,18 +198,23 @@ final class SimulatedRaftLog {
       this.stateMachine = stateMachine;
     }
 
-    boolean believesItLeads() {
+    public boolean believesItLeads() {
       return process.isAlive() && leadingTerm != 0;
     }
 
     /**
      * Returns whether a log entry that this member proposed since {@code eventNumber} committed.
      */
-    boolean hasCommittedSince(long eventNumber) {
+    public boolean hasCommittedSince(long eventNumber) {
       return lastCommittedEventNumber >= eventNumber;
     }
 
-    void applyCommittedLogEntries() {
+    /** Returns whether a majority has answered a heartbeat that left since {@code eventNumber}. */
+    public boolean hasConfirmedSince(long eventNumber) {
+      return lastConfirmedEventNumber >= eventNumber;
+    }
+
+    public void applyCommittedLogEntries() {
       applyLogEntries(committedCount);
     }
 
@@ -189,7 +222,7 @@ final class SimulatedRaftLog {
     public void propose(long proposalTerm, byte[] logEntry, Runnable onFailure) {
       Invariant.LOG_ENTRY_FITS_THE_LOG.check(
           logEntry.length <= MAX_ENTRY_BYTES, () -> "logEntry.length is " + logEntry.length);
-      checker.onLogEntryProposed(name, logEntry);
+      listener.onLogEntryProposed(name, logEntry);
       boolean fails = random.nextDouble() < proposalFailureProbability;
       if (fails || proposalTerm != leadingTerm) {
         events.schedule(network.drawLatency(), onFailure);
@@ -201,6 +234,37 @@ final class SimulatedRaftLog {
         int count = logEntries.size();
         events.schedule(2 * network.drawLatency(), () -> commitLogEntries(proposalTerm, count));
       }
+    }
+
+    @Override
+    public void confirmLeadership(long heartbeatTerm, Runnable onConfirmed) {
+      if (heartbeatTerm != leadingTerm || heartbeatTerm < knownTerm) {
+        return;
+      }
+      long sentEventNumber = events.getEventNumber();
+      var missingCount = new AtomicInteger(members.size() / 2);
+      Runnable countAnswer =
+          () -> {
+            if (missingCount.decrementAndGet() == 0) {
+              lastConfirmedEventNumber = Math.max(lastConfirmedEventNumber, sentEventNumber);
+              onConfirmed.run();
+            }
+          };
+      for (Member peer : members) {
+        if (!peer.equals(this) && random.nextDouble() >= heartbeatLossProbability) {
+          sendMessage(peer, () -> peer.answerHeartbeat(this, heartbeatTerm, countAnswer));
+        }
+      }
+    }
+
+    private void answerHeartbeat(Member sender, long heartbeatTerm, Runnable onAnswered) {
+      if (heartbeatTerm >= knownTerm) {
+        sendMessage(sender, onAnswered);
+      }
+    }
+
+    private void sendMessage(Member receiver, Runnable handler) {
+      network.sendMessage(name, receiver.name, 0, () -> receiver.process.runTask(handler));
     }
 
     private void startLeading(long electedTerm) {
@@ -216,6 +280,7 @@ final class SimulatedRaftLog {
         leadingTerm = 0;
         stateMachine.stopLeading();
       }
+      knownTerm = leadingTerm == 0 ? term : knownTerm;
       if (leadingTerm == 0 && !equals(leader) && random.nextInt(CHECKPOINT_ODDS) == 0) {
         installCheckpoint(latestCheckpoint);
       }

@@ -8,7 +8,6 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.provider.StorageEnvironment;
 import com.vadelma.vault.provider.StorageService;
 import com.vadelma.vault.provider.StorageSettings;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,9 +22,9 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node that runs the production storage engine on a disk in memory. */
-final class SimulatedStorageNode implements SimulatedNode {
+public final class SimulatedStorageNode implements SimulatedNode {
   private static final int SEGMENT_BYTES = 64 << 10;
-  private static final StorageSettings DEFAULT_SETTINGS =
+  static final StorageSettings DEFAULT_SETTINGS =
       new StorageSettings(
           SEGMENT_BYTES,
           Long.MAX_VALUE,
@@ -36,8 +35,8 @@ final class SimulatedStorageNode implements SimulatedNode {
   private static final int FLIPPED_BIT_COUNT = 20;
 
   private final StorageMember member;
-  private final SimulatedCluster cluster;
-  private StorageSettings settings = DEFAULT_SETTINGS;
+  private final ShardCluster<?> cluster;
+  private StorageSettings settings;
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk diskImage = new MemoryDisk();
   private SimulatedProcess process;
@@ -61,9 +60,10 @@ final class SimulatedStorageNode implements SimulatedNode {
   private LongSet lostFingerprints = LongSet.of();
   private long dataLossNanos;
 
-  SimulatedStorageNode(StorageMember member, SimulatedCluster cluster) {
+  SimulatedStorageNode(StorageMember member, ShardCluster<?> cluster) {
     this.member = member;
     this.cluster = cluster;
+    settings = cluster.getStorageSettings();
     process = cluster.createProcess();
     process.kill();
   }
@@ -74,7 +74,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   }
 
   /** Returns the member as it was at the node's creation. */
-  StorageMember getMember() {
+  public StorageMember getMember() {
     return member;
   }
 
@@ -156,7 +156,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   }
 
   void corruptDisk() {
-    LongSet fingerprints = scanFingerprints();
+    LongSet fingerprints = cluster.scanFingerprints(disk);
     fingerprints.addAll(fingerprintsBeforeCorruption);
     fingerprintsBeforeCorruption = fingerprints;
     for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
@@ -166,22 +166,9 @@ final class SimulatedStorageNode implements SimulatedNode {
 
   /** Records the pieces on the disk, and then runs {@code diskReplacement}. */
   void loseData(Runnable diskReplacement) {
-    lostFingerprints = scanFingerprints();
+    lostFingerprints = cluster.scanFingerprints(disk);
     dataLossNanos = cluster.events.getNowNanos();
     diskReplacement.run();
-  }
-
-  /** Scans the disk, since a get would make the node detect earlier corruption. */
-  private LongSet scanFingerprints() {
-    var fingerprints = new LongOpenHashSet();
-    disk.findLong(
-        value -> {
-          if (cluster.traffic.isFingerprint(value)) {
-            fingerprints.add(value);
-          }
-          return false;
-        });
-    return fingerprints;
   }
 
   long getUsedBytes() {
@@ -189,16 +176,16 @@ final class SimulatedStorageNode implements SimulatedNode {
   }
 
   /** Returns the space that the shares of undeleted extents take. */
-  long getShareBytes() {
+  public long getShareBytes() {
     return getImmediateReply(new Request.Probe()).state().usedBytes();
   }
 
   /** Returns the share bytes of all puts that have arrived. */
-  long getPutBytes() {
+  public long getPutBytes() {
     return putBytes;
   }
 
-  OptionalLong searchDisk(LongPredicate filter) {
+  public OptionalLong searchDisk(LongPredicate filter) {
     return disk.findLong(filter);
   }
 
@@ -238,7 +225,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   }
 
   /** Makes the node falsify its replies to gateways; an empty set ends that. */
-  void setLies(Set<ReplyForger.Lie> lies) {
+  public void setLies(Set<ReplyForger.Lie> lies) {
     replyForger = lies.isEmpty() ? null : new ReplyForger(cluster, member.provider(), lies);
   }
 
@@ -295,7 +282,11 @@ final class SimulatedStorageNode implements SimulatedNode {
                       && reply instanceof Response.Shares shares) {
                     shares.shares().stream().filter(Objects::nonNull).forEach(this::alterShare);
                   }
-                  callback.accept(removeWithheldShare(request, reply).detachFromBuffer());
+                  Response response = removeWithheldShare(request, reply).detachFromBuffer();
+                  if (forgesShares && response instanceof Response.Slots slots) {
+                    alterSlots((Request.GetSlots) request, slots);
+                  }
+                  callback.accept(response);
                 }));
   }
 
@@ -308,6 +299,14 @@ final class SimulatedStorageNode implements SimulatedNode {
     var shares = new ArrayList<byte @Nullable []>(found.shares());
     shares.set(get.labels().indexOf(withheldLabel), null);
     return new Response.Shares(found.state(), shares);
+  }
+
+  /** Alters half of the slots, so that a reply mixes authentic and forged ones. */
+  private void alterSlots(Request.GetSlots get, Response.Slots reply) {
+    for (int start = 0; start < reply.slots().writerIndex(); start += get.slotBytes()) {
+      int offset = start + cluster.random.nextInt(get.slotBytes());
+      reply.slots().setByte(offset, reply.slots().getByte(offset) ^ cluster.random.nextInt(2));
+    }
   }
 
   private void alterShare(byte[] share) {

@@ -2,9 +2,11 @@ package com.vadelma.vault.simulation;
 
 import com.vadelma.vault.history.History;
 import com.vadelma.vault.history.HistoryChecker;
+import com.vadelma.vault.simulation.oblivious.ObliviousSimulation;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** Runs a range of seeds on all cores. With one seed, it also prints the faults of the run. */
@@ -13,21 +15,25 @@ public final class SimulationMain {
 
   private SimulationMain() {}
 
-  /** Takes the first seed and the number of seeds. The exit code is 0 only if all pass. */
+  /** Takes the engine, the first seed and the count. The exit code is 0 only if all seeds pass. */
   public static void main(String[] arguments) {
-    if (arguments.length != 2) {
-      System.err.println("expected two arguments: FIRST_SEED SEED_COUNT");
+    if (arguments.length != 3) {
+      System.err.println("expected the arguments [oblivious] FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
-    long firstSeed = Long.parseLong(arguments[0]);
-    long seedCount = Long.parseLong(arguments[1]);
+    LongFunction<SeedReport> runSeed =
+        arguments[0].equals("oblivious")
+            ? ObliviousSimulation::runSeed
+            : SimulationMain::runPagedSeed;
+    long firstSeed = Long.parseLong(arguments[1]);
+    long seedCount = Long.parseLong(arguments[2]);
     Map<String, Long> totals = new ConcurrentSkipListMap<>();
     var failedCount = new LongAdder();
     LongStream.range(firstSeed, firstSeed + seedCount)
         .parallel()
         .forEach(
             seed -> {
-              Simulation.Report report = Simulation.runSeed(seed);
+              SeedReport report = runSeed.apply(seed);
               if (seedCount == 1) {
                 printDetails(report);
               }
@@ -43,19 +49,29 @@ public final class SimulationMain {
     System.exit(failedCount.sum() == 0 ? 0 : 1);
   }
 
-  private static void printDetails(Simulation.Report report) {
+  private static SeedReport runPagedSeed(long seed) {
+    Simulation.Report report = Simulation.runSeed(seed);
+    return new SeedReport(
+        report.scenario(),
+        report.violations(),
+        report.history(),
+        Map.of(
+            "events", report.eventCount(),
+            "relocations", report.relocationCount(),
+            "released extents", report.releaseCount()));
+  }
+
+  private static void printDetails(SeedReport report) {
     System.out.println(report.scenario());
     for (History.Event event : report.history().events()) {
       System.out.printf("%8.3f s  %s%n", event.timeNanos() / 1e9, event.description());
     }
   }
 
-  private static void addTotals(Map<String, Long> totals, Simulation.Report report) {
+  private static void addTotals(Map<String, Long> totals, SeedReport report) {
     HistoryChecker.countStatuses(report.history())
         .forEach((status, count) -> totals.merge(status.name(), count, Long::sum));
-    totals.merge("events", report.eventCount(), Long::sum);
-    totals.merge("relocations", report.relocationCount(), Long::sum);
-    totals.merge("released extents", report.releaseCount(), Long::sum);
+    report.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
     long finishedCount = totals.merge("seeds", 1L, Long::sum);
     if (finishedCount % PROGRESS_SEEDS == 0) {
       System.err.println(finishedCount + " seeds finished");

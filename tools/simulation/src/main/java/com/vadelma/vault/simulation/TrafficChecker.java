@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Watches the traffic between gateways and storage nodes and checks the invariants that concern it.
  */
-final class TrafficChecker {
+final class TrafficChecker implements SimulatedNetwork.Listener {
   /** The time in which the entries of a failed flush are flushed again and committed. */
   private static final long FLUSH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -135,7 +135,8 @@ final class TrafficChecker {
     return getShare(label).sentNanos;
   }
 
-  void onRequestSent(StorageMember node, Request request) {
+  @Override
+  public void onRequestSent(StorageMember node, Request request) {
     if (readEventNumber != events.getEventNumber()) {
       checkStripedReads();
       readEventNumber = events.getEventNumber();
@@ -149,7 +150,8 @@ final class TrafficChecker {
     }
   }
 
-  void onResponseSent(StorageMember node, Request request, Response response) {
+  @Override
+  public void onResponseSent(StorageMember node, Request request, Response response) {
     List<Label> durableLabels = List.of();
     if (request instanceof Request.Put put && response instanceof Response.Done) {
       durableLabels = put.labels();
@@ -205,7 +207,8 @@ final class TrafficChecker {
         .sum();
   }
 
-  void onReplyReceived(String receiver, StorageMember node, long sentEventNumber) {
+  @Override
+  public void onReplyReceived(String receiver, StorageMember node, long sentEventNumber) {
     long[] numbers = getContactEventNumbers(receiver);
     numbers[node.provider()] = Math.max(numbers[node.provider()], sentEventNumber);
   }

@@ -14,7 +14,7 @@ import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
-import com.vadelma.vault.simulation.SimulatedCluster.SeededSecureRandom;
+import com.vadelma.vault.simulation.ShardCluster.SeededSecureRandom;
 import com.vadelma.vault.simulation.controls.ControlMechanisms;
 import com.vadelma.vault.simulation.controls.Mechanism;
 import java.util.Set;

@@ -1,0 +1,74 @@
+package com.vadelma.vault.simulation.oblivious;
+
+import com.vadelma.vault.crypto.ArrayLabels;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.history.Workload;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.provider.StorageSettings;
+import com.vadelma.vault.simulation.EventQueue;
+import com.vadelma.vault.simulation.Scenario;
+import com.vadelma.vault.simulation.ShardCluster;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** The cluster and the checkers of one seed of the oblivious engine. */
+final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
+  static final int SHARD = 0;
+
+  private static final long MAX_EVENT_COUNT = 20_000_000;
+  private static final int SEGMENT_BYTES = 256 << 10;
+
+  /** Scrubs slowly, since that would take most of the CPU time of an idle shard. */
+  private static final StorageSettings STORAGE_SETTINGS =
+      new StorageSettings(
+          SEGMENT_BYTES,
+          Long.MAX_VALUE,
+          2 * SEGMENT_BYTES,
+          Duration.ofSeconds(2),
+          64 << 10,
+          8 << 20);
+
+  final EngineDecorator decorator;
+  final ExtentChecker extents;
+  final ContactChecker contacts = new ContactChecker();
+  final CommandChecker commands;
+
+  ObliviousCluster(
+      long seed, Function<RandomGenerator, Scenario> drawScenario, EngineDecorator decorator) {
+    super(seed, drawScenario, new EventQueue(MAX_EVENT_COUNT));
+    this.decorator = decorator;
+    extents = new ExtentChecker(getKeyring(), this::getCommittedDirectory);
+    commands = new CommandChecker(this::getKeyring, extents, contacts);
+    network.setListener(extents);
+    log.setListener(commands);
+  }
+
+  ShardDirectory getCommittedDirectory() {
+    return commands.getDirectory();
+  }
+
+  @Override
+  protected ObliviousGateway createGateway(String name) {
+    return new ObliviousGateway(name, this);
+  }
+
+  @Override
+  protected Workload createWorkload(String idPrefix) {
+    return new Workload(
+        random.nextLong(), idPrefix, scenario.recordCount(), ObliviousScenarios::drawBodyBytes);
+  }
+
+  @Override
+  protected Label inventExtentLabel(int provider, RandomGenerator source) {
+    long counter = source.nextLong(2 * getCommittedDirectory().getNextExtentCounter() + 1);
+    long[] words = {source.nextLong(), ArrayLabels.packIndex(counter, ArrayLabels.EXTENT_INDEX)};
+    extents.getLabels(provider).encodeIds(words);
+    return new Label(words[0], words[1]);
+  }
+
+  @Override
+  protected StorageSettings getStorageSettings() {
+    return STORAGE_SETTINGS;
+  }
+}

@@ -1,0 +1,243 @@
+package com.vadelma.vault.simulation.oblivious;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.history.Call;
+import com.vadelma.vault.history.History;
+import com.vadelma.vault.history.HistoryChecker;
+import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.history.Rule;
+import com.vadelma.vault.history.Violation;
+import com.vadelma.vault.simulation.FaultInjector;
+import com.vadelma.vault.simulation.IdleChecker;
+import com.vadelma.vault.simulation.Invariant;
+import com.vadelma.vault.simulation.LastingFault;
+import com.vadelma.vault.simulation.Scenario;
+import com.vadelma.vault.simulation.SeedReport;
+import com.vadelma.vault.simulation.SimulatedClients;
+import com.vadelma.vault.simulation.SimulatedStorageNode;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * One deterministic run: load the records, then three times inject faults under load, end them and
+ * read everything back. Last wait until the shard is idle, in half of the runs under a fault that
+ * never ends.
+ */
+public final class ObliviousSimulation {
+  private static final int EPISODE_COUNT = 3;
+  private static final long EPISODE_NANOS = SECONDS.toNanos(4);
+  private static final long SERVICE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final int MAX_PROVIDER_DELAY_MILLIS = 40;
+
+  /** A run that writes more has a livelock. */
+  private static final long MAX_PUT_BYTES = 12_000_000_000L;
+
+  /**
+   * A node may hold a whole copy of its provider's part. That is about 50 MB for a shard of 10 MB,
+   * and failed jobs may add their retry budget of 64 MiB.
+   */
+  private static final long MAX_BYTES_PER_NODE = 160L << 20;
+
+  private final ObliviousCluster cluster;
+  private final HistoryRecorder recorder;
+  private final InventoryChecker inventory;
+  private SimulatedClients clients;
+
+  /** The records that were written during a lasting fault that stops the shard. */
+  private List<String> unreadableIds = List.of();
+
+  private ObliviousSimulation(long seed, ObliviousCluster cluster) {
+    this.cluster = cluster;
+    recorder = new HistoryRecorder(seed, cluster.events::getNowNanos);
+    inventory = new InventoryChecker(cluster);
+    clients = new SimulatedClients(cluster, recorder, "r");
+  }
+
+  /** Runs the scenario that {@code seed} draws. */
+  public static SeedReport runSeed(long seed) {
+    return runSeed(seed, ObliviousScenarios::drawScenario, EngineDecorator.NONE);
+  }
+
+  static SeedReport runSeed(
+      long seed, Function<RandomGenerator, Scenario> drawScenario, EngineDecorator decorator) {
+    var cluster = new ObliviousCluster(seed, drawScenario, decorator);
+    var simulation = new ObliviousSimulation(seed, cluster);
+    List<Violation> violations = new ArrayList<>();
+    try {
+      simulation.runPhases();
+    } catch (Invariant.ViolatedException e) {
+      violations.add(simulation.toViolation(e.invariant.name(), e));
+    } catch (RuntimeException e) {
+      violations.add(simulation.toViolation("NO_UNCAUGHT_EXCEPTION", e));
+    }
+    boolean isComplete = violations.isEmpty();
+    History history = simulation.recorder.getHistory();
+    HistoryChecker.findViolations(history).stream()
+        .filter(violation -> !simulation.isImpossibleReadBack(violation, isComplete))
+        .forEach(violations::add);
+    var counts = new TreeMap<>(cluster.commands.getCounts());
+    counts.put("events", cluster.events.getEventNumber());
+    counts.put("put MB", simulation.sumPutBytes() / 1_000_000);
+    return new SeedReport(cluster.scenario, violations, history, counts);
+  }
+
+  private Violation toViolation(String rule, Exception cause) {
+    var trace = new StringWriter();
+    cause.printStackTrace(new PrintWriter(trace));
+    String lastEvent = recorder.getHistory().events().getLast().description();
+    return new Violation(
+        rule,
+        "at %d ns, after '%s': %s".formatted(recorder.getElapsedNanos(), lastEvent, trace),
+        List.of());
+  }
+
+  private boolean isImpossibleReadBack(Violation violation, boolean isRunComplete) {
+    return violation.rule().equals(Rule.FINAL_READ_BACK.name())
+        && (!isRunComplete
+            || unreadableIds.contains(violation.calls().getFirst().invocation().recordId()));
+  }
+
+  private void runPhases() {
+    startCluster();
+    checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "the first stores");
+    List<SimulatedStorageNode> unreliableNodes = FaultInjector.drawUnreliableNodes(cluster);
+    for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+      runEpisode(unreliableNodes);
+    }
+    checkService(clients.storeSomeRecords(SERVICE_TIMEOUT_NANOS), "storing after the faults");
+    checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back of those stores");
+    if (!cluster.scenario.hasFaults()) {
+      checkAnswersWithoutFaults();
+    }
+    if (cluster.scenario.hasFaults() && cluster.random.nextBoolean()) {
+      runLastingFault();
+    } else {
+      recorder.recordEvent("wait until the shard is idle");
+      new IdleChecker(cluster, cluster.storageNodes).waitUntilWritesStop(MAX_BYTES_PER_NODE);
+      inventory.checkLeftoverExtents(cluster.storageNodes);
+    }
+    checkReplicas();
+  }
+
+  private void startCluster() {
+    var delayMillis = new ArrayList<Integer>();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      boolean isDistant = cluster.random.nextInt(4) == 0;
+      delayMillis.add(isDistant ? cluster.random.nextInt(MAX_PROVIDER_DELAY_MILLIS) : 0);
+      cluster.network.setProviderDelay(provider, MILLISECONDS.toNanos(delayMillis.getLast()));
+    }
+    recorder.recordEvent("start with provider delays of " + delayMillis + " ms");
+    cluster.startNodes();
+    checkPutBytesPeriodically();
+    checkService(
+        cluster.events.runUntil(SERVICE_TIMEOUT_NANOS, cluster.getCommittedDirectory()::isCreated),
+        "the creation");
+  }
+
+  private void runEpisode(List<SimulatedStorageNode> unreliableNodes) {
+    clients.startClients();
+    if (cluster.scenario.hasFaults()) {
+      boolean losesHeartbeats = cluster.random.nextInt(3) == 0;
+      cluster.log.setHeartbeatLossProbability(losesHeartbeats ? cluster.random.nextDouble() : 0);
+      var injector = new FaultInjector(cluster, recorder, unreliableNodes);
+      injector.injectFaults(EPISODE_NANOS);
+      injector.endAllFaults();
+      cluster.log.setHeartbeatLossProbability(0);
+    } else {
+      cluster.events.runFor(EPISODE_NANOS);
+    }
+    cluster.events.runFor(SECONDS.toNanos(1));
+    clients.stopClients();
+    checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
+    waitForPlannedJobs();
+    checkReplicas();
+  }
+
+  /** Cached records are served even if jobs have stopped, so the read-back does not show that. */
+  private void waitForPlannedJobs() {
+    ShardDirectory directory = cluster.getCommittedDirectory();
+    long lastId = directory.getJobs().stream().mapToLong(PlannedJob::id).max().orElse(-1);
+    Invariant.MAKES_PROGRESS.check(
+        cluster.events.runUntil(
+            SERVICE_TIMEOUT_NANOS, () -> cluster.commands.getLastFinishedJobId() >= lastId),
+        () -> "job " + lastId + " is unfinished");
+  }
+
+  private void checkReplicas() {
+    for (ObliviousGateway gateway : cluster.gateways) {
+      cluster.commands.checkReplica(gateway.getName(), gateway.catchUpDirectory());
+    }
+  }
+
+  /** The load can exceed what jobs can write, so a refusal for overload is no failure. */
+  private void checkAnswersWithoutFaults() {
+    for (Call call : recorder.getHistory().calls()) {
+      Invariant.MAKES_PROGRESS.check(
+          call.hasDefiniteAnswer() || String.valueOf(call.answer().detail()).endsWith("OVERLOADED"),
+          () -> "a run without faults has " + call);
+    }
+  }
+
+  /**
+   * Writes must stop under any lasting fault. If enough nodes are left, the shard must also serve,
+   * and survive the loss of all gateways' memory.
+   */
+  private void runLastingFault() {
+    boolean isRedundant = inventory.findIncompleteColumn().isEmpty();
+    SimulatedClients earlierClients = clients;
+    clients = new SimulatedClients(cluster, recorder, "last-r");
+    clients.startClients();
+    cluster.events.runFor(cluster.random.nextLong(SECONDS.toNanos(1)));
+    LastingFault fault = LastingFault.drawFault(cluster);
+    recorder.recordEvent(fault.toString());
+    fault.injectFault(cluster);
+    cluster.events.runFor(EPISODE_NANOS / 2);
+    clients.stopClients();
+    if (isRedundant && fault.allowsService(cluster.getMembership())) {
+      checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "fetching during " + fault);
+      recorder.recordEvent("restart all gateways");
+      cluster.gateways.forEach(ObliviousGateway::crash);
+      cluster.gateways.forEach(ObliviousGateway::start);
+      checkService(
+          earlierClients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "restarting during " + fault);
+      checkService(clients.deleteAllRecords(SERVICE_TIMEOUT_NANOS), "deleting during " + fault);
+      checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the last read-back");
+    } else {
+      unreadableIds = clients.getRecordIds();
+    }
+    var healthyNodes = new ArrayList<>(cluster.storageNodes);
+    healthyNodes.removeAll(fault.nodes());
+    new IdleChecker(cluster, healthyNodes).waitUntilWritesStop(MAX_BYTES_PER_NODE);
+  }
+
+  private long sumPutBytes() {
+    return cluster.storageNodes.stream().mapToLong(SimulatedStorageNode::getPutBytes).sum();
+  }
+
+  private void checkPutBytesPeriodically() {
+    long putBytes = sumPutBytes();
+    Invariant.MAKES_PROGRESS.check(putBytes < MAX_PUT_BYTES, () -> putBytes + " bytes were put");
+    cluster.events.schedule(SECONDS.toNanos(1), this::checkPutBytesPeriodically);
+  }
+
+  private void checkService(boolean isServed, String activity) {
+    Invariant.MAKES_PROGRESS.check(
+        isServed,
+        () ->
+            activity
+                + " failed; last failure "
+                + recorder.getHistory().calls().reversed().stream()
+                    .filter(call -> !call.hasDefiniteAnswer())
+                    .findFirst());
+  }
+}
