@@ -50,3 +50,42 @@ build took 94 s, and every module but the simulation ended within about two more
 All fault scenarios now run on six nodes per provider. every-disk-in-turn and mixed then took about three minutes together,
 so they have a third cluster. The scenarios still do not overlap with the acceptance tests: at a load average of 90,
 gateway-provider-cut missed its 3 s by one second.
+
+## One queue
+
+CI had grown to 38 to 42 minutes in five serial stages, and CPU time was its limit. `tools/testrunner` now runs all classes from one queue, longest first.
+A JVM in real time gets four or eight cores of its own, and the tests in virtual time run under `SCHED_IDLE` on any core.
+
+All figures are single runs, on ten cores of a 32-vCPU machine with a load average of 10 to 180. Equal runs differed by 15%.
+`LongConditionsTest` is mostly the start of 27 nodes, and `KeyRotationTest` restarts gateways under load.
+
+| Change, by itself | CPU seconds of `LongConditionsTest` | Of `KeyRotationTest` | Kept |
+| --- | --- | --- | --- |
+| Before, on all 32 cores, in an earlier measurement | | 728 | |
+| A set of four cores, which is the baseline of the rows below | 170, 183, 195 | 522, 556 | Yes |
+| Ten times C2's thresholds in the nodes | 137 | 388, 437 | **Yes** |
+| An AOT cache for each type of node | 158 | | No |
+| Ten times all compilers' thresholds | 144 | | No: the interpreter takes what C1 saves |
+| No C2 in the nodes | 110 | | No: ciphers lose their intrinsics, and an earlier trial was slower |
+| AOT and ten times C2's thresholds | 112 | | No |
+| The same without the cache's method profiles | 124 | | No |
+| AOT and forty times C2's thresholds | 119 | | No |
+
+- **The wrong guess was that class loading dominates a start.** By thread, C2 took 48 of the nodes' 173 CPU seconds, C1 27 and the main threads 39.
+  The cache saves about 20 s for each large cluster, or an estimated 2.5% of the whole run. Its training took 32 s and 120 CPU seconds, which cancels that
+  unless tests run meanwhile.
+- C2's higher thresholds gained nothing in the tests' own JVMs: five unit classes took 96 CPU seconds, against 94.
+- **`BackgroundLoad` keeps its rate.** With pauses, a request would less often be in progress when a node stops, so `DrainTest` would be weaker.
+  The seven classes that use it take 4,600 CPU seconds, so it is the next thing to try for the other six.
+- The small leakage suite took 458 s and 1,190 CPU seconds with one run at a time on eight cores. It now has two cores for each run, so four still run at once.
+- `FaultSuiteTest` passed on eight cores, in 334 s and 2,250 CPU seconds. Its clients are a closed loop, so they send fewer calls on fewer cores.
+- A JVM for each class would start the shared cluster 23 times, so classes of one module and kind share a JVM for up to four minutes.
+- A Maven process for each job was not tried. Maven 3.8 resolves other modules to their jars only after `package`, which concurrent processes would repeat.
+  So the jobs call JUnit's launcher, and `.ci/test.jvm` holds the options that they share with Surefire.
+
+Two classes failed in these runs, and neither was changed:
+
+| Test | Failure |
+| --- | --- |
+| `RepairTest`, on four cores | After a node's restart, one extent of 34 shares kept two of its three copies for four minutes, with no repair backlog. The cause is unknown. |
+| `PipelinedReplicationTest`, on two cores | The term was 2 after its elections, and must be higher. No entry was lost. |
