@@ -66,7 +66,8 @@ All on one machine, on three cores, with three nodes per provider.
 | --- | --- |
 | killed-zone and isolated-zone | Pass. With the zones removed from their layout, 34 of 70 and 17 of 53 calls fail 5 to 10 s after the fault. |
 | Six gateways as `aabbcc`, without other load; one zone frozen, and after its replacement another killed | Every shard took a store within 1.2 s, and within 1.1 s. |
-| The replacement of the frozen zone | 108 s for seven steps, each of which waits for the frozen gateways' timeouts. The last replica moved after about 40 s. In 221 reports from before the fault to the end, no zone had two replicas of a shard, or over two of five votes. |
+| The replacement of the frozen zone | 108 s for nine steps, each of which waits for the frozen gateways' timeouts. The last replica moved after about 40 s. In 221 reports from before the fault to the end, no zone had two replicas of a shard, or over two of five votes. |
+| Six gateways as `aabbcc`: a split from two shards to six, then a gateway of `a` replaced by one of a fourth zone | In 71 reports no zone had two replicas of a shard, or over two of six votes. |
 | Five gateways, zones and replicas; one frozen, and another killed and started | The restarted gateway served every shard 0.4 s after it was listening. A third could then be killed. |
 
 Round trips between zones have not been measured.
