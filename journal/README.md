@@ -21,6 +21,8 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Probes and a prototype before the oblivious engine](engine-prototypes.md)
 - [Sealing, striping and listing arrays](array-store.md)
 - [Hedged rounds](hedged-rounds.md)
+- [Permutations, pads and the record cipher](engine-ciphers.md)
+- [Planning and running jobs](engine-jobs.md)
 - [Pacing jobs, and the steps that unblock requests](engine-pacing.md)
 
 ## What providers learn

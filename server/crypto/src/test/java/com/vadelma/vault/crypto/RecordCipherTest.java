@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.crypto.RecordCipher.Opened;
 import com.vadelma.vault.crypto.RecordCipher.Sealed;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,9 @@ class RecordCipherTest {
     byte[] second = Arrays.copyOfRange(bytes, segmentBytes, 2 * segmentBytes);
     byte[] third = Arrays.copyOfRange(bytes, 2 * segmentBytes, 3 * segmentBytes);
     byte[] last = Arrays.copyOfRange(bytes, 3 * segmentBytes, bytes.length);
+    assertThat(Stream.of(second, third, last).map(segment -> ByteBuffer.wrap(segment).getLong()))
+        .as("the keystream of each segment")
+        .doesNotHaveDuplicates();
     Function<byte[][], Opened> open =
         blocks -> cipher.openRecord(1, 2, 3, sealed.saltHigh(), sealed.saltLow(), blocks);
     assertThat(open.apply(new byte[][] {first, second, third, last})).isNotNull();
@@ -109,8 +114,8 @@ class RecordCipherTest {
             cipher.sealRecord(9, 2, 3, ID, BODY, MediaType.NONE, constant),
             cipher.sealRecord(1, 9, 3, ID, BODY, MediaType.NONE, constant),
             cipher.sealRecord(1, 2, 9, ID, BODY, MediaType.NONE, constant),
-            cipher.sealRecord(1, 2, 3, BODY, BODY, MediaType.NONE, constant),
-            cipher.sealRecord(1, 2, 3, ID, ID, MediaType.NONE, constant),
+            cipher.sealRecord(1, 2, 3, new byte[] {'a', 'c'}, BODY, MediaType.NONE, constant),
+            cipher.sealRecord(1, 2, 3, ID, new byte[] {1, 2, 4}, MediaType.NONE, constant),
             cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.fromText("text/plain"), constant),
             cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.NONE, random));
     assertThat(versions).extracting(Sealed::saltHigh).doesNotHaveDuplicates();

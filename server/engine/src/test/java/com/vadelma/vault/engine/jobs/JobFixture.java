@@ -43,6 +43,7 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
   static final int CLOSING_PROVIDER = 2;
   private static final long COMMIT_NANOS = 2_000_000;
   private static final long TERM = 1;
+  private static final int MAX_UNCOMMITTED_COUNT = 4;
 
   /** An attempt that the runner was given. */
   record StartedJob(JobSpecification specification, double bytesPerSecond, long nanos) {}
@@ -70,6 +71,7 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
   private final Keyring keyring = Keyring.generate(secrets);
   private final PadFormat padFormat;
   private Proposer proposer;
+  private int uncommittedCount;
 
   JobFixture(PadFormat padFormat, int reservedBlockCount) {
     this.padFormat = padFormat;
@@ -92,11 +94,15 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
         new LeaderContext(
             0, settings, directory, scheduler, secrets, () -> keyring, ShardMetrics.NONE);
     context = leader;
+    uncommittedCount = 0;
     proposer =
         new Proposer(
             leader,
             new Barrier(),
-            (_, entry, _) -> leader.schedule(COMMIT_NANOS, () -> applyLogEntry(entry)),
+            (_, entry, _) -> {
+              uncommittedCount++;
+              leader.schedule(COMMIT_NANOS, () -> applyLogEntry(entry));
+            },
             TERM,
             () -> {});
     proposer.proposeLogEntries();
@@ -149,7 +155,8 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
 
   private void pollLeader() {
     jobs.pollJobs();
-    if (proposer.hasQueuedWork()) {
+    // Expediting requests a poll, so repeating it while the log is full would stop virtual time.
+    if (proposer.hasQueuedWork() && uncommittedCount < MAX_UNCOMMITTED_COUNT) {
       proposer.expediteLogEntry();
       proposer.proposeLogEntries();
     }
@@ -158,6 +165,7 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
   private void applyLogEntry(byte[] bytes) {
     LogEntry entry = LogEntryCodec.decodeLogEntry(bytes);
     logEntries.add(entry);
+    uncommittedCount--;
     assertThat(directory.applyLogEntry(TERM, entry, proposer::onCommandApplied)).isTrue();
     proposer.onLogEntryApplied();
   }
