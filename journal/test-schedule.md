@@ -83,9 +83,12 @@ All figures are single runs, on ten cores of a 32-vCPU machine with a load avera
 - A Maven process for each job was not tried. Maven 3.8 resolves other modules to their jars only after `package`, which concurrent processes would repeat.
   So the jobs call JUnit's launcher, and `.ci/test.jvm` holds the options that they share with Surefire.
 
+The acceptance tests took 15,100 CPU seconds, and 41 minutes on eight cores. From the classes' times, with estimates for the leakage runs and two fault classes,
+the jobs in real time need about 22 minutes on 32 cores, after a build of about two. That is a calculation, not a measurement.
+
 Two classes failed in these runs, and neither was changed:
 
 | Test | Failure |
 | --- | --- |
-| `RepairTest`, on four cores | After a node's restart, one extent of 34 shares kept two of its three copies for four minutes, with no repair backlog. The cause is unknown. |
-| `PipelinedReplicationTest`, on two cores | The term was 2 after its elections, and must be higher. No entry was lost. |
+| `RepairTest`, on four cores | After a node's restart, one extent of 34 shares kept two of its three copies for four minutes, with no repair backlog. The cause is unknown. A second run passed. |
+| `PipelinedReplicationTest`, on two cores | The term was 2 after its elections, and must be higher. No entry was lost. A run on four cores passed. |
