@@ -8,6 +8,7 @@ import com.vadelma.vault.engine.core.Barrier;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Permutations;
 import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.failover.Refill;
 import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.engine.jobs.JobScheduler;
@@ -32,6 +33,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
   private final ShardStorage storage;
   private final BlockCache cache;
   private final Permutations permutations;
+  private final DamageTracker damage;
   private final JobScheduler jobs;
   private final WriteAheadLog log;
   private final Rounds rounds;
@@ -52,18 +54,20 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     this.storage = storage;
     this.cache = cache;
     permutations = new Permutations(context);
-    jobs = new JobScheduler(context, proposer, storage, jobRunner, this);
+    damage = new DamageTracker(context, proposer, storage.getArrays(), cache);
+    jobs = new JobScheduler(context, proposer, storage, jobRunner, damage, this);
     log =
         new WriteAheadLog(
             context, barrier, proposer, storage, jobs, cache, records.getWaitingWrites());
-    var reader = new StepReader(context, storage.getArrays(), permutations, cache);
+    var reader = new StepReader(context, storage.getArrays(), permutations, damage);
     rounds = new Rounds(context, proposer, cache, records.getMissedBlocks(), reader, log, jobs);
     clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
-    refill = new Refill(context, storage.getArrays(), permutations, cache, reader);
+    refill = new Refill(context, storage.getArrays(), permutations, damage, reader);
   }
 
   void start() {
     context.directory.setListener(this);
+    damage.start();
     refill.start();
   }
 

@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.directory.codec.LogEntryCodec;
 import com.vadelma.vault.directory.commands.LogEntry;
+import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
@@ -117,13 +118,20 @@ public final class ObliviousShard implements Shard {
         directory.getRecordCount(),
         directory.getBodyBytes(),
         directory.getStoredSlotCount(),
-        0,
+        countUnreadableSlots(),
         Math.min(
             directory.getOldestKeyGeneration(), environment.keyring().get().getCurrentGeneration()),
         new ShardStatus.ExtentCounts(
             0, 0, MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
         null,
         leader == null ? null : leader.getStatus());
+  }
+
+  private int countUnreadableSlots() {
+    return (int)
+        directory.listDamagedSlots().stream()
+            .filter(damaged -> damaged.state() != DamagedSlot.State.RETURNED)
+            .count();
   }
 
   @Override

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** One shard in virtual time, with providers in memory and a Raft log of fixed latency. */
 final class ShardFixture {
@@ -60,6 +61,7 @@ final class ShardFixture {
   Keyring keyring;
   ObliviousShard shard;
   Consumer<Command> proposalListener = _ -> {};
+  IntConsumer entrySizeListener = _ -> {};
   boolean commitsEntries = true;
   boolean answersHeartbeats = true;
 
@@ -259,11 +261,13 @@ final class ShardFixture {
     public RunningJob startJob(
         JobSpecification specification,
         double bytesPerSecond,
+        BadSlotHandler badSlotHandler,
         Consumer<List<WriteReceipt>> onComplete) {
       long endNanos = scheduler.nanoTime() + JOB_NANOS;
       return runner.startJob(
           specification,
           UNLIMITED_RATE,
+          badSlotHandler,
           result ->
               scheduler.schedule(endNanos - scheduler.nanoTime(), () -> onComplete.accept(result)));
     }
@@ -274,6 +278,7 @@ final class ShardFixture {
     @Override
     public void propose(long entryTerm, byte[] entry, Runnable onFailure) {
       LogEntryCodec.decodeLogEntry(entry).commands().forEach(proposalListener);
+      entrySizeListener.accept(entry.length);
       scheduler.schedule(
           COMMIT_NANOS,
           () -> {

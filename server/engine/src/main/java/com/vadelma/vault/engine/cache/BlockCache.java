@@ -1,8 +1,14 @@
 package com.vadelma.vault.engine.cache;
 
 import com.vadelma.vault.common.LinearHashTable;
+import com.vadelma.vault.directory.damage.MissingSlotReference;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.cache.CachedBlock.State;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +33,9 @@ public final class BlockCache {
 
   /** The sentinel of the circular list of unpinned blocks. The block after it is the oldest. */
   private final CachedBlock listHead = new CachedBlock(-1, 0);
+
+  /** The cached blocks that lack each damaged slot. */
+  private final Map<SlotId, List<CachedBlock>> incompleteBlocksBySlot = new HashMap<>();
 
   private long capacityBytes = MIN_CAPACITY_BYTES;
   private long pinnedBytes;
@@ -88,6 +97,11 @@ public final class BlockCache {
   /** Pins {@code block} with {@code value}, which the cache keeps, and passes it to its reader. */
   public CachedBlock pinBlock(int block, byte[] value) {
     CachedBlock cached = awaitBlock(block, value.length);
+    supplyValue(cached, value);
+    return cached;
+  }
+
+  private void supplyValue(CachedBlock cached, byte[] value) {
     cached.state = State.PINNED;
     cached.value = value;
     CachedBlock.Reader reader = cached.reader;
@@ -95,7 +109,43 @@ public final class BlockCache {
       cached.reader = null;
       reader.acceptBlock(cached.readerIndex, value);
     }
-    return cached;
+  }
+
+  /** Like {@link #pinBlock}, for a value that was computed with zeros for {@code missingSlots}. */
+  public void restoreBlock(int block, byte[] value, List<MissingSlotReference> missingSlots) {
+    CachedBlock cached = awaitBlock(block, value.length);
+    setMissingSlots(cached, missingSlots);
+    supplyValue(cached, value);
+  }
+
+  public boolean hasIncompleteBlocks() {
+    return !incompleteBlocksBySlot.isEmpty();
+  }
+
+  /** Returns a copy of the list of the blocks that lack {@code slot}. */
+  public List<CachedBlock> listIncompleteBlocks(SlotId slot) {
+    return List.copyOf(incompleteBlocksBySlot.getOrDefault(slot, List.of()));
+  }
+
+  /** Corrects an incomplete block. It keeps its state, so no miss shows that it lacked a slot. */
+  public void replaceValue(
+      CachedBlock cached, byte[] value, List<MissingSlotReference> missingSlots) {
+    cached.value = value;
+    setMissingSlots(cached, missingSlots);
+  }
+
+  private void setMissingSlots(CachedBlock cached, List<MissingSlotReference> missingSlots) {
+    if (cached.missingSlots.isEmpty() && missingSlots.isEmpty()) {
+      return;
+    }
+    for (MissingSlotReference reference : cached.missingSlots) {
+      incompleteBlocksBySlot.computeIfPresent(
+          reference.slot(), (_, list) -> list.remove(cached) && list.isEmpty() ? null : list);
+    }
+    cached.missingSlots = missingSlots;
+    for (MissingSlotReference reference : missingSlots) {
+      incompleteBlocksBySlot.computeIfAbsent(reference.slot(), _ -> new ArrayList<>()).add(cached);
+    }
   }
 
   /** Returns the value of {@code block}, which must be pinned. */
@@ -134,6 +184,7 @@ public final class BlockCache {
       pinnedBytes -= cached.weight;
       pinnedCount--;
     }
+    setMissingSlots(cached, List.of());
     blocks.removeNode(cached);
   }
 

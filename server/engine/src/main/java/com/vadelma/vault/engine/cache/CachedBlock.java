@@ -1,6 +1,9 @@
 package com.vadelma.vault.engine.cache;
 
 import com.vadelma.vault.common.LinearHashTable;
+import com.vadelma.vault.directory.damage.MissingSlotReference;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ public final class CachedBlock extends LinearHashTable.Node<CachedBlock> {
   final int weight;
   State state = State.AWAITED;
   byte @Nullable [] value;
+  List<MissingSlotReference> missingSlots = List.of();
 
   /** Whether a request used it while it was pinned. */
   boolean isReused;
@@ -40,9 +44,19 @@ public final class CachedBlock extends LinearHashTable.Node<CachedBlock> {
     this.weight = weight;
   }
 
-  /** Returns the bytes, which never change, or null while they are awaited. */
+  /** Returns the bytes, which nobody may change, or null while they are awaited. */
   public byte @Nullable [] getValue() {
     return value;
+  }
+
+  /** Returns the bytes of a block that is not awaited. */
+  public byte[] getRequiredValue() {
+    return Objects.requireNonNull(value, "value");
+  }
+
+  /** Returns the slots for which the value was computed with zeros. It is right without any. */
+  public List<MissingSlotReference> getMissingSlots() {
+    return missingSlots;
   }
 
   /** Replaces the one reader that gets the value, together with {@code index}, when it arrives. */

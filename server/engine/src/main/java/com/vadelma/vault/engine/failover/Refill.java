@@ -6,12 +6,14 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PadExpander;
 import com.vadelma.vault.crypto.Permutation;
 import com.vadelma.vault.directory.blocks.TakenRound;
+import com.vadelma.vault.directory.damage.MissingSlotReference;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
-import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Permutations;
+import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.rounds.RepeatedRead;
 import com.vadelma.vault.engine.rounds.StepReader;
 import com.vadelma.vault.storage.arrays.ArrayStore;
@@ -21,6 +23,9 @@ import com.vadelma.vault.storage.arrays.SlotList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -38,7 +43,7 @@ public final class Refill {
   private final LeaderContext context;
   private final ArrayStore arrays;
   private final Permutations permutations;
-  private final BlockCache cache;
+  private final DamageTracker damage;
   private final StepReader reader;
   private final PadExpander expander = new PadExpander();
   private final ArrayDeque<TakenRound> rounds;
@@ -50,12 +55,12 @@ public final class Refill {
       LeaderContext context,
       ArrayStore arrays,
       Permutations permutations,
-      BlockCache cache,
+      DamageTracker damage,
       StepReader reader) {
     this.context = context;
     this.arrays = arrays;
     this.permutations = permutations;
-    this.cache = cache;
+    this.damage = damage;
     this.reader = reader;
     rounds = new ArrayDeque<>(context.directory.listWindowRounds());
     logs = new ArrayDeque<>(context.directory.listRetainedLogs());
@@ -96,6 +101,7 @@ public final class Refill {
   private final class LogRead {
     private final RetainedLog log;
     private final byte[] cells;
+    private final Set<SlotId> badSlots = new HashSet<>();
     private int remainingCount = Membership.PROVIDER_COUNT;
 
     LogRead(RetainedLog log) {
@@ -108,6 +114,7 @@ public final class Refill {
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
         if (provider == extent.closingProvider()) {
           readShares(
+              provider,
               SHARE_BYTES,
               (sink, callback) ->
                   arrays.readLogBatches(extent, log.batchCellCounts(), sink, callback));
@@ -124,19 +131,35 @@ public final class Refill {
         slots.addSlot(pads, permutation.getPosition(cell));
       }
       readShares(
+          pads.provider(),
           pads.valueBytes(),
           (sink, callback) ->
               arrays.readSlots(pads.provider(), slots, Priority.BULK, sink, callback));
     }
 
-    private void readShares(int valueBytes, BiConsumer<ValueSink, Consumer<int[]>> attempt) {
-      ValueSink sink =
-          (cell, buffer, offset) -> {
-            if (cell * SHARE_BYTES < cells.length) {
-              expander.xorShare(buffer, offset, valueBytes, cells, cell * SHARE_BYTES, SHARE_BYTES);
+    private void readShares(
+        int provider, int valueBytes, BiConsumer<ValueSink, Consumer<int[]>> attempt) {
+      var sink =
+          new RepeatedRead.Sink() {
+            @Override
+            public void acceptValue(int cell, byte[] buffer, int offset) {
+              if (cell * SHARE_BYTES < cells.length) {
+                expander.xorShare(
+                    buffer, offset, valueBytes, cells, cell * SHARE_BYTES, SHARE_BYTES);
+              }
+            }
+
+            @Override
+            public SlotId getSlotId(int cell) {
+              return new SlotId(log.extent().name().counter(), provider, cell);
+            }
+
+            @Override
+            public void markMissing(int cell) {
+              badSlots.add(getSlotId(cell));
             }
           };
-      new RepeatedRead(context, attempt, sink, this::onProviderComplete).start();
+      new RepeatedRead(context, damage, attempt, sink, this::onProviderComplete).start();
     }
 
     private void onProviderComplete() {
@@ -144,9 +167,26 @@ public final class Refill {
         context.directory.forEachLoggedBlock(
             log,
             (block, offset, byteCount) ->
-                cache.pinBlock(block, Arrays.copyOfRange(cells, offset, offset + byteCount)));
+                damage.pinBlock(
+                    block,
+                    Arrays.copyOfRange(cells, offset, offset + byteCount),
+                    badSlots.isEmpty() ? List.of() : listMissingSlots(offset, byteCount)));
         context.execute(Refill.this::readNextLog);
       }
+    }
+
+    /** Returns the references of the block at {@code offset}, which spans one or two cells. */
+    private List<MissingSlotReference> listMissingSlots(int offset, int byteCount) {
+      var references = new ArrayList<MissingSlotReference>();
+      for (int cell = offset / SHARE_BYTES; cell * SHARE_BYTES < offset + byteCount; cell++) {
+        for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+          var slot = new SlotId(log.extent().name().counter(), provider, cell);
+          if (badSlots.contains(slot)) {
+            references.add(new MissingSlotReference(slot, offset - cell * SHARE_BYTES));
+          }
+        }
+      }
+      return references;
     }
   }
 }

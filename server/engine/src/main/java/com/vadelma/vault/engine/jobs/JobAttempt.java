@@ -2,6 +2,7 @@ package com.vadelma.vault.engine.jobs;
 
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.engine.damage.JobDamageReport;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ final class JobAttempt {
 
   List<WriteReceipt> receipts = List.of();
   JobRunner.@Nullable RunningJob runningJob;
+
+  /** That of the last run. */
+  @Nullable JobDamageReport damageReport;
 
   JobAttempt(PlannedJob job, State state, long nowNanos) {
     this.job = job;

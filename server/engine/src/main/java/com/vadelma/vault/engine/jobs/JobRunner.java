@@ -1,5 +1,6 @@
 package com.vadelma.vault.engine.jobs;
 
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,6 +14,15 @@ public interface JobRunner {
   /** A job reads this much faster than it writes, since reads delay no sync. */
   double READ_RATE_MULTIPLE = 2;
 
+  /** Decides about the input slots that are missing or forged. It is called on any thread. */
+  interface BadSlotHandler {
+    /**
+     * {@code onDecided} may run on any thread. After true the job carries zeros for {@code
+     * badSlots}, and after false it reads them again.
+     */
+    void handleBadSlots(List<SlotId> badSlots, Consumer<Boolean> onDecided);
+  }
+
   /** A job in progress. Both methods take effect later, and do nothing after its end. */
   interface RunningJob {
     void setBytesPerSecond(double bytesPerSecond);
@@ -22,8 +32,8 @@ public interface JobRunner {
   }
 
   /**
-   * Reads the inputs and writes the outputs of {@code specification}. The job repeats a read until
-   * it succeeds, and never repeats a write.
+   * Reads the inputs and writes the outputs of {@code specification}. The job never repeats a
+   * write.
    *
    * @param bytesPerSecond the limit of writes before parity
    * @param onComplete runs on any thread, with a receipt for each output or null if a write failed
@@ -31,5 +41,6 @@ public interface JobRunner {
   RunningJob startJob(
       JobSpecification specification,
       double bytesPerSecond,
+      BadSlotHandler badSlotHandler,
       Consumer<@Nullable List<WriteReceipt>> onComplete);
 }

@@ -8,12 +8,16 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.damage.JobDamage;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.damage.DamageTracker;
+import com.vadelma.vault.engine.damage.JobDamageReport;
 import com.vadelma.vault.engine.jobs.JobAttempt.State;
 import com.vadelma.vault.engine.jobs.JobRunner.RunningJob;
 import com.vadelma.vault.shard.api.ShardMetrics;
@@ -78,6 +82,7 @@ public final class JobScheduler {
   private final Proposer proposer;
   private final ShardStorage storage;
   private final JobRunner runner;
+  private final DamageTracker damage;
   private final Host host;
   private final JobPlanner planner;
   private final JobPacer pacer;
@@ -94,11 +99,17 @@ public final class JobScheduler {
   private double logPadBytesPerSecond = JobRunner.UNLIMITED_RATE;
 
   public JobScheduler(
-      LeaderContext context, Proposer proposer, ShardStorage storage, JobRunner runner, Host host) {
+      LeaderContext context,
+      Proposer proposer,
+      ShardStorage storage,
+      JobRunner runner,
+      DamageTracker damage,
+      Host host) {
     this.context = context;
     this.proposer = proposer;
     this.storage = storage;
     this.runner = runner;
+    this.damage = damage;
     this.host = host;
     directory = context.directory;
     planner = new JobPlanner(context, proposer, host::getCacheFraction, this::onJobPlanned);
@@ -139,6 +150,7 @@ public final class JobScheduler {
         runner.startJob(
             JobSpecification.forLogPads(pads, padSeed),
             logPadBytesPerSecond,
+            (_, onDecided) -> onDecided.accept(false),
             receipts ->
                 context.execute(
                     () -> {
@@ -242,7 +254,9 @@ public final class JobScheduler {
       schedulePoll(RECHECK_NANOS);
       return false;
     }
-    JobSpecification specification = createSpecification(attempt.job, layout);
+    JobDamageReport report = damage.createJobReport(attempt.job);
+    attempt.damageReport = report;
+    JobSpecification specification = createSpecification(attempt.job, layout, report);
     runningJobCounts[provider]++;
     runningOutputBytes[provider] += attempt.outputBytes;
     attempt.enterState(State.RUNNING, context.nanoTime());
@@ -252,11 +266,25 @@ public final class JobScheduler {
         runner.startJob(
             specification,
             pacer.getBytesPerSecond(),
+            (slots, onDecided) -> context.execute(() -> commitBadSlots(report, slots, onDecided)),
             receipts -> context.execute(() -> onJobEnded(attempt, receipts)));
     return true;
   }
 
-  private JobSpecification createSpecification(PlannedJob job, Layout layout) {
+  private void commitBadSlots(
+      JobDamageReport report, List<SlotId> badSlots, Consumer<Boolean> onDecided) {
+    damage.commitBadSlots(
+        badSlots,
+        isCommitted -> {
+          if (isCommitted) {
+            report.addBadSlots(badSlots);
+          }
+          onDecided.accept(isCommitted);
+        });
+  }
+
+  private JobSpecification createSpecification(
+      PlannedJob job, Layout layout, JobDamageReport report) {
     var outputs = new ArrayList<JobSpecification.Output>();
     for (PlannedJob.Output output : job.outputs()) {
       PlannedJob.Evictions evictions = output.evictions();
@@ -272,7 +300,12 @@ public final class JobScheduler {
               output.name(), job.provider(), layout, output.slotCount(), output.valueBytes());
       outputs.add(
           new JobSpecification.Output(
-              array, output.padSeed(), output.sources(), evictions, blocks));
+              array,
+              output.padSeed(),
+              output.sources(),
+              evictions,
+              blocks,
+              report.getCorrections(outputs.size())));
     }
     return new JobSpecification(
         job.provider(),
@@ -340,8 +373,9 @@ public final class JobScheduler {
     PlannedJob job = attempt.job;
     attempt.enterState(State.FINISHING, context.nanoTime());
     List<Layout> layouts = attempt.receipts.stream().map(WriteReceipt::layout).toList();
+    JobDamage jobDamage = Objects.requireNonNull(attempt.damageReport).createJobDamage();
     proposer.enqueueCommand(
-        new Command.Finish(job.id(), job.listNames(), layouts, job.checksum()),
+        new Command.Finish(job.id(), job.listNames(), layouts, job.checksum(), jobDamage),
         result -> {
           if (result instanceof CommandResult.Rejected) {
             throw new IllegalStateException("the directory rejected Finish of job " + job.id());

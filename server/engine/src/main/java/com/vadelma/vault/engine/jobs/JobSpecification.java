@@ -4,6 +4,8 @@ import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob.Evictions;
 import com.vadelma.vault.directory.schedule.PlannedJob.Input;
 import com.vadelma.vault.storage.arrays.ArrayStore.Lifetime;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +25,21 @@ public record JobSpecification(
    * the rest.
    *
    * @param sources the address of the input slot that each of the first ranks carries
-   * @param blocks the contents of each evicted block, or null for a dummy slot in its place
+   * @param blocks the contents of each evicted block, or null for a dummy slot instead
+   * @param corrections by rank, what to XOR into a carried closing share whose block lacked a slot
    */
   public record Output(
       StoredArray array,
       byte[] padSeed,
       int[] sources,
       Evictions evictions,
-      List<byte @Nullable []> blocks) {}
+      List<byte @Nullable []> blocks,
+      Int2ObjectMap<byte[]> corrections) {}
 
   /** Returns the job that fills {@code pads} with dummy slots. */
   static JobSpecification forLogPads(StoredArray pads, byte[] padSeed) {
-    var output = new Output(pads, padSeed, new int[0], NO_EVICTIONS, List.of());
+    var output =
+        new Output(pads, padSeed, new int[0], NO_EVICTIONS, List.of(), Int2ObjectMaps.emptyMap());
     return new JobSpecification(
         pads.provider(), List.of(), List.of(output), pads.valueBytes(), Lifetime.SHORT);
   }

@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.crypto.Permutation;
 import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob.Input;
+import com.vadelma.vault.engine.jobs.JobRunner.BadSlotHandler;
 import com.vadelma.vault.engine.jobs.JobSpecification.Output;
 import com.vadelma.vault.engine.jobs.LocalJobRunner.Worker;
 import com.vadelma.vault.storage.StorageEnvironment;
@@ -19,7 +21,9 @@ import com.vadelma.vault.storage.arrays.SlotList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Reads all unread slots of a job's inputs, and then writes its outputs, on one worker thread.
  *
  * <p>No request depends on which slots are live: the reads are in position order, and a bad slot is
- * read again even if its value is discarded.
+ * reported, or read again, even if its value is discarded.
  */
 final class LocalJob implements JobRunner.RunningJob {
   private static final int DISCARDED = -1;
@@ -38,6 +42,7 @@ final class LocalJob implements JobRunner.RunningJob {
   private final Worker worker;
   private final Scheduler scheduler;
   private final JobSpecification specification;
+  private final BadSlotHandler badSlotHandler;
   private final Consumer<@Nullable List<WriteReceipt>> onComplete;
   private final List<Transfer> transfers = new ArrayList<>();
   private final @Nullable WriteReceipt[] receipts;
@@ -50,10 +55,12 @@ final class LocalJob implements JobRunner.RunningJob {
       Worker worker,
       JobSpecification specification,
       double bytesPerSecond,
+      BadSlotHandler badSlotHandler,
       Consumer<@Nullable List<WriteReceipt>> onComplete) {
     this.worker = worker;
     this.specification = specification;
     this.bytesPerSecond = bytesPerSecond;
+    this.badSlotHandler = badSlotHandler;
     this.onComplete = onComplete;
     scheduler = worker.environment().scheduler();
     receipts = new WriteReceipt[specification.outputs().size()];
@@ -166,8 +173,41 @@ final class LocalJob implements JobRunner.RunningJob {
       badBufferIndexes.add(bufferIndexes.getInt(index));
     }
     long nextBackoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
-    scheduler.schedule(
-        backoffNanos, () -> readSlots(badSlots, badBufferIndexes, buffer, nextBackoffNanos));
+    badSlotHandler.handleBadSlots(
+        identifySlots(badSlots),
+        isCommitted -> {
+          if (isCommitted) {
+            scheduler.execute(() -> continueWithZeros(badBufferIndexes, buffer));
+          } else {
+            scheduler.schedule(
+                backoffNanos,
+                () -> readSlots(badSlots, badBufferIndexes, buffer, nextBackoffNanos));
+          }
+        });
+  }
+
+  private List<SlotId> identifySlots(SlotList slots) {
+    Map<ExtentName, int[]> ranksByName = new HashMap<>();
+    var ids = new ArrayList<SlotId>(slots.size());
+    for (int index = 0; index < slots.size(); index++) {
+      StoredArray array = slots.getArray(index);
+      int[] ranks = ranksByName.computeIfAbsent(array.name(), _ -> computeRanks(array));
+      ids.add(SlotId.forArray(array, ranks[slots.getPosition(index)]));
+    }
+    return ids;
+  }
+
+  private void continueWithZeros(IntArrayList bufferIndexes, SlotBuffer buffer) {
+    if (hasEnded) {
+      return;
+    }
+    byte[] zeroValue = new byte[StoredArray.SHARE_BYTES];
+    for (int bufferIndex : bufferIndexes.toIntArray()) {
+      if (bufferIndex != DISCARDED) {
+        buffer.storeValue(bufferIndex, zeroValue, 0);
+      }
+    }
+    writeOutputs(buffer);
   }
 
   private void writeOutputs(SlotBuffer buffer) {

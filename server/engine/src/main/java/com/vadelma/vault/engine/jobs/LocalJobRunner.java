@@ -41,11 +41,12 @@ public final class LocalJobRunner implements JobRunner {
   public RunningJob startJob(
       JobSpecification specification,
       double bytesPerSecond,
+      BadSlotHandler badSlotHandler,
       Consumer<@Nullable List<WriteReceipt>> onComplete) {
     Worker worker =
         Collections.min(
             workers, Comparator.comparingLong(other -> other.thread().pendingSlotCount.get()));
-    var job = new LocalJob(worker, specification, bytesPerSecond, onComplete);
+    var job = new LocalJob(worker, specification, bytesPerSecond, badSlotHandler, onComplete);
     job.start();
     return job;
   }

@@ -41,6 +41,9 @@ final class OutputValues implements ValueSource {
     int evictionIndex = rank - output.sources().length;
     if (evictionIndex < 0) {
       carriedValues.copyValue(firstCarriedIndex + rank, buffer, offset);
+      if (!output.corrections().isEmpty()) {
+        applyCorrection(rank, buffer, offset);
+      }
       return;
     }
     byte[] block =
@@ -49,6 +52,13 @@ final class OutputValues implements ValueSource {
       dummySlots.copyValue(rank, output.array().valueBytes(), buffer, offset);
     } else {
       writeClosingShare(evictionIndex, block, buffer, offset);
+    }
+  }
+
+  private void applyCorrection(int rank, byte[] buffer, int offset) {
+    byte[] correction = output.corrections().get(rank);
+    for (int index = 0; correction != null && index < correction.length; index++) {
+      buffer[offset + index] ^= correction[index];
     }
   }
 

@@ -237,7 +237,10 @@ final class FetchTable {
 
   private Outcome createOutcome(RecordEntry entry, RecordCipher.@Nullable Opened opened) {
     if (opened == null) {
-      LOG.error("Shard {} refuses a record whose blocks failed authentication", context.shard);
+      // A block that lacks a damaged slot is cached like any other, and fails here.
+      if (!cache.hasIncompleteBlocks()) {
+        LOG.error("Shard {} refuses a record whose blocks failed authentication", context.shard);
+      }
       return new Outcome.Refused(RefusalCause.PAGE_UNREADABLE);
     }
     return new Outcome.Found(entry.version(), opened.id(), opened.body(), opened.mediaType());

@@ -4,39 +4,56 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PadExpander;
 import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.blocks.TakenRound;
+import com.vadelma.vault.directory.damage.MissingSlotReference;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.ShardDirectory;
-import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Permutations;
+import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.storage.arrays.ArrayStore;
 import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
 import com.vadelma.vault.storage.arrays.SlotList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every slot of committed rounds, and pins the blocks that their real slots give. No block is
- * used before all slots have arrived, so a provider cannot tell by delaying one whether it is real.
+ * used before all slots have arrived or are committed as damaged, so a provider cannot tell by
+ * delaying or withholding one whether it is real.
  */
 public final class StepReader {
   private final LeaderContext context;
   private final ShardDirectory directory;
   private final ArrayStore arrays;
   private final Permutations permutations;
-  private final BlockCache cache;
+  private final DamageTracker damage;
   private final PadExpander expander = new PadExpander();
 
   /** The XOR of the shares that have arrived for the block of {@code step}. */
-  private record Assembly(long step, int block, byte[] value) {}
+  private static final class Assembly {
+    final long step;
+    final int block;
+    final byte[] value;
+    List<MissingSlotReference> missingSlots;
+
+    Assembly(long step, int block, byte[] value, List<MissingSlotReference> missingSlots) {
+      this.step = step;
+      this.block = block;
+      this.value = value;
+      this.missingSlots = missingSlots;
+    }
+  }
 
   public StepReader(
-      LeaderContext context, ArrayStore arrays, Permutations permutations, BlockCache cache) {
+      LeaderContext context, ArrayStore arrays, Permutations permutations, DamageTracker damage) {
     this.context = context;
     this.arrays = arrays;
     this.permutations = permutations;
-    this.cache = cache;
+    this.damage = damage;
     directory = context.directory;
   }
 
@@ -73,19 +90,21 @@ public final class StepReader {
       long step = round.getFirstStep() + index;
       int block = round.getBlock(index);
       int realTiers = round.getRealTiers(index);
-      byte[] value = null;
+      Assembly assembly = null;
       if (realTiers != 0 && directory.getStepOfBlock(block) == step) {
-        value = new byte[directory.getBlockBytes(block)];
-        assemblies.add(new Assembly(step, block, value));
+        byte[] value = new byte[directory.getBlockBytes(block)];
+        assembly = new Assembly(step, block, value, directory.listStepReferences(step));
+        assemblies.add(assembly);
       }
       for (int tier = 0; tier < Addresses.TIER_COUNT; tier++) {
         int address = round.getAddress(index, tier);
         if (address != Addresses.NONE) {
           StoredArray array = directory.getArray(Addresses.getHandle(address));
           ProviderSlots provider = providers.get(array.provider());
-          provider.slots.addSlot(
-              array, permutations.getPosition(array, Addresses.getRank(address)));
-          provider.targets.add((realTiers & (1 << tier)) == 0 ? null : value);
+          int rank = Addresses.getRank(address);
+          provider.slots.addSlot(array, permutations.getPosition(array, rank));
+          provider.ranks.add(rank);
+          provider.targets.add((realTiers & (1 << tier)) == 0 ? null : assembly);
         }
       }
     }
@@ -96,6 +115,7 @@ public final class StepReader {
         ProviderSlots slots = providers.get(provider);
         new RepeatedRead(
                 context,
+                damage,
                 (sink, callback) ->
                     arrays.readSlots(provider, slots.slots, priority, sink, callback),
                 slots,
@@ -110,31 +130,48 @@ public final class StepReader {
       }
       for (Assembly assembly : assemblies) {
         // The block's version may have ended meanwhile, and its number may be another's.
-        if (directory.getStepOfBlock(assembly.block()) == assembly.step()) {
-          cache.pinBlock(assembly.block(), assembly.value());
+        if (directory.getStepOfBlock(assembly.block) == assembly.step) {
+          damage.pinBlock(assembly.block, assembly.value, assembly.missingSlots);
         }
       }
       onComplete.run();
     }
   }
 
-  private final class ProviderSlots implements ArrayStore.ValueSink {
+  private final class ProviderSlots implements RepeatedRead.Sink {
     final SlotList slots;
+    final IntArrayList ranks;
 
     /** For each slot, the block of which it holds a share, or null. */
-    final List<byte @Nullable []> targets;
+    final List<@Nullable Assembly> targets;
 
     ProviderSlots(int stepCount) {
       slots = new SlotList(stepCount);
+      ranks = new IntArrayList(stepCount);
       targets = new ArrayList<>(stepCount);
     }
 
     @Override
     public void acceptValue(int index, byte[] buffer, int offset) {
-      byte[] target = targets.get(index);
+      Assembly target = targets.get(index);
       if (target != null) {
         int valueBytes = slots.getArray(index).valueBytes();
-        expander.xorShare(buffer, offset, valueBytes, target, 0, target.length);
+        expander.xorShare(buffer, offset, valueBytes, target.value, 0, target.value.length);
+      }
+    }
+
+    @Override
+    public SlotId getSlotId(int index) {
+      return SlotId.forArray(slots.getArray(index), ranks.getInt(index));
+    }
+
+    @Override
+    public void markMissing(int index) {
+      Assembly target = targets.get(index);
+      if (target != null) {
+        var reference = new MissingSlotReference(getSlotId(index), 0);
+        target.missingSlots =
+            Stream.concat(target.missingSlots.stream(), Stream.of(reference)).toList();
       }
     }
   }

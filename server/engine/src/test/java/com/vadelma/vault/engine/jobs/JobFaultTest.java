@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.damage.DamageTable;
+import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.engine.jobs.JobFixture.SentRequest;
@@ -137,7 +140,7 @@ class JobFaultTest {
 
   @Test
   void outputThatLostItsNodesWhileAnEarlierJobRanIsWrittenAgain() {
-    nodes.forEach(node -> node.setMissingItems(_ -> true));
+    nodes.forEach(node -> node.setRejectedRequests(Request.GetSlots.class::isInstance));
     startJob();
     workload.takeRoundsUntil(() -> findPadJob() != null);
     int padProvider = findPadJob().provider();
@@ -146,7 +149,7 @@ class JobFaultTest {
     // A restart makes the acknowledgements of these nodes void.
     fixture.listNodes(padProvider).subList(0, 2).forEach(node -> node.restart(true));
     fixture.advanceTime(Duration.ofSeconds(5));
-    nodes.forEach(node -> node.setMissingItems(_ -> false));
+    nodes.forEach(node -> node.setRejectedRequests(_ -> false));
     fixture.finishAllJobs();
 
     assertThat(fixture.listCommands(Command.RetryJob.class))
@@ -167,7 +170,8 @@ class JobFaultTest {
   }
 
   @Test
-  void jobWaitsForBadSlotsAndRereadsThemWithABackoff() {
+  void jobWaitsForBadSlotsAndRereadsThemWithABackoffWhileTheDamageTableIsFull() {
+    fillDamageTable();
     nodes.forEach(node -> node.setForgedItems(_ -> true));
     startJob();
     fixture.advanceTime(Duration.ofMinutes(2));
@@ -179,6 +183,24 @@ class JobFaultTest {
     nodes.forEach(node -> node.setForgedItems(_ -> false));
     fixture.finishAllJobs();
     workload.verifyAllBlocks();
+  }
+
+  /** Uses returned slots of the pad providers, which the leader does not retry. */
+  private void fillDamageTable() {
+    var slots = new ArrayList<SlotId>();
+    fixture.directory.forEachArray(
+        array -> {
+          for (int rank = 0;
+              array.provider() != CLOSING_PROVIDER && rank < array.slotCount();
+              rank++) {
+            slots.add(SlotId.forArray(array, rank));
+          }
+        });
+    for (SlotId slot : slots.subList(0, DamageTable.MAX_SLOT_COUNT)) {
+      fixture.commitCommand(new Command.SetDamage(slot, DamagedSlot.State.MISSING));
+      fixture.commitCommand(new Command.SetDamage(slot, DamagedSlot.State.RETURNED));
+    }
+    fixture.requests.clear();
   }
 
   @Test

@@ -14,9 +14,11 @@ import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.DirectoryListener;
 import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.Barrier;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.storage.ShardStorage;
@@ -110,7 +112,9 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
     storage = new ShardStorage(createEnvironment(), this);
     storage.start();
     var runner = new LocalJobRunner(List.of(createEnvironment(), createEnvironment()));
-    jobs = new JobScheduler(leader, proposer, storage, recordJobs(runner), this);
+    var damage = new DamageTracker(leader, proposer, storage.getArrays(), new BlockCache());
+    damage.start();
+    jobs = new JobScheduler(leader, proposer, storage, recordJobs(runner), damage, this);
     leader.setPoller(this::pollLeader);
     leader.requestPoll();
   }
@@ -135,9 +139,10 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
   }
 
   private JobRunner recordJobs(JobRunner runner) {
-    return (specification, bytesPerSecond, onComplete) -> {
+    return (specification, bytesPerSecond, badSlotHandler, onComplete) -> {
       startedJobs.add(new StartedJob(specification, bytesPerSecond, scheduler.nanoTime()));
-      JobRunner.RunningJob job = runner.startJob(specification, bytesPerSecond, onComplete);
+      JobRunner.RunningJob job =
+          runner.startJob(specification, bytesPerSecond, badSlotHandler, onComplete);
       return new JobRunner.RunningJob() {
         @Override
         public void setBytesPerSecond(double rate) {

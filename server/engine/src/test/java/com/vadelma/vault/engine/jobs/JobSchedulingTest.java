@@ -137,7 +137,9 @@ class JobSchedulingTest {
     var fixture = new JobFixture(PadFormat.FULL, 0);
     var workload = new BlockWorkload(fixture);
     fixture.isUrgent = false;
-    fixture.listNodes(CLOSING_PROVIDER).forEach(node -> node.setMissingItems(_ -> true));
+    fixture
+        .listNodes(CLOSING_PROVIDER)
+        .forEach(node -> node.setRejectedRequests(Request.GetSlots.class::isInstance));
     workload.takeRoundsUntil(() -> fixture.directory.getJobs().size() == 1);
     PlannedJob job = fixture.directory.getJobs().getFirst();
     workload.takeRoundsUntil(

@@ -124,11 +124,12 @@ final class DefectiveEngine implements EngineDecorator {
 
   @Override
   public JobRunner decorateJobRunner(JobRunner runner) {
-    return (job, bytesPerSecond, onComplete) -> {
+    return (job, bytesPerSecond, badSlotHandler, onComplete) -> {
       boolean evicts = job.outputs().getFirst().evictions().getCount() > 0;
       return runner.startJob(
           defect == Defect.PUTS_UNCOMMITTED_NAMES ? renameOutput(job) : job,
           bytesPerSecond,
+          badSlotHandler,
           defect == Defect.NEVER_FINISHES_EVICTIONS && evicts ? _ -> {} : onComplete);
     };
   }
@@ -149,7 +150,12 @@ final class DefectiveEngine implements EngineDecorator {
         job.inputs(),
         List.of(
             new JobSpecification.Output(
-                renamed, output.padSeed(), output.sources(), output.evictions(), output.blocks())),
+                renamed,
+                output.padSeed(),
+                output.sources(),
+                output.evictions(),
+                output.blocks(),
+                output.corrections())),
         job.padBytes(),
         job.lifetime());
   }

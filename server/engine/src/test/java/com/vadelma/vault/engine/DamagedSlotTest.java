@@ -1,0 +1,352 @@
+package com.vadelma.vault.engine;
+
+import static com.vadelma.vault.engine.ShardFixture.checkBody;
+import static com.vadelma.vault.engine.ShardFixture.computeTag;
+import static com.vadelma.vault.engine.ShardFixture.createFetch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.ShardSettings.PadFormat;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.blocks.TakenRound;
+import com.vadelma.vault.directory.damage.DamageTable;
+import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.extents.RetainedLog;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DamagedSlotTest {
+  private static final int RECORD_COUNT = 1500;
+  private static final Outcome UNREADABLE = new Outcome.Refused(RefusalCause.PAGE_UNREADABLE);
+
+  private ShardFixture fixture;
+  private SlotForger forger;
+
+  private void createShard(PadFormat format) {
+    fixture = new ShardFixture(format);
+    forger = new SlotForger(fixture);
+    fixture.storeRecords(0, RECORD_COUNT, 1);
+  }
+
+  /** Loads a shard whose records are neither pinned nor cached. */
+  private void createStoredShard(PadFormat format) {
+    createShard(format);
+    flushCache();
+  }
+
+  private ShardDirectory getDirectory() {
+    return fixture.shard.getDirectory();
+  }
+
+  /** Keeps rounds going, without a miss, until {@code condition} holds. */
+  private void runRoundsUntil(BooleanSupplier condition) {
+    for (int second = 0; second < 60; second++) {
+      fixture.submit(createFetch(-1));
+      if (fixture.scheduler.runUntil(condition, Duration.ofSeconds(1))) {
+        return;
+      }
+    }
+    throw new AssertionError("the condition did not hold within 60 s");
+  }
+
+  /** Moves the window past all blocks, and starts a cold leader. */
+  private void flushCache() {
+    runRoundsUntil(() -> getDirectory().getDirtyBlockCount() == 0);
+    long stepCount = getDirectory().getStepCount();
+    runRoundsUntil(() -> getDirectory().getWindowStart() >= stepCount);
+    fixture.restartFromCheckpoint();
+  }
+
+  private int getQuarantinedCount() {
+    var status = fixture.shard.getStatus();
+    fixture.runUntil(status::isDone);
+    return status.join().quarantinedPages();
+  }
+
+  private void returnAllSlots() {
+    forger.returnAllSlots();
+    fixture.runUntil(
+        () ->
+            getDirectory().listDamagedSlots().stream()
+                .allMatch(damaged -> damaged.state() == DamagedSlot.State.RETURNED));
+  }
+
+  /** Fetches all records, checks those that are served, and returns the ids of the others. */
+  private List<Integer> listUnreadableIds() {
+    List<Integer> ids = List.copyOf(fixture.expectedBodies.keySet());
+    List<Outcome> outcomes =
+        fixture.executeAll(ids.stream().map(ShardFixture::createFetch).toList());
+    var unreadableIds = new ArrayList<Integer>();
+    for (int index = 0; index < ids.size(); index++) {
+      if (outcomes.get(index).equals(UNREADABLE)) {
+        unreadableIds.add(ids.get(index));
+      } else {
+        checkBody(outcomes.get(index), fixture.expectedBodies.get(ids.get(index)));
+      }
+    }
+    return unreadableIds;
+  }
+
+  /** Fetches a record, and forges the share of its first block at the closing or a pad provider. */
+  private SlotId forgeShareInRound(int id, boolean isClosing) {
+    int block = getDirectory().findRecord(computeTag(id)).blocks()[0];
+    List<Outcome> outcomes = fixture.submit(createFetch(id));
+    fixture.runUntil(() -> getDirectory().isPinned(block));
+    TakenRound round = getDirectory().listWindowRounds().getLast();
+    int index = (int) (getDirectory().getStepOfBlock(block) - round.getFirstStep());
+    int tier =
+        isClosing
+            ? Integer.numberOfTrailingZeros(round.getRealTiers(index))
+            : Addresses.TIER_COUNT - 1;
+    SlotId slot = getDirectory().getSlotId(round.getAddress(index, tier));
+    forger.forgeSlot(slot);
+    fixture.runUntil(() -> !outcomes.isEmpty());
+    assertThat(outcomes).containsExactly(UNREADABLE);
+    return slot;
+  }
+
+  /** Forges a slot that the next job at the closing or a pad provider carries. */
+  private SlotId forgeShareInJob(boolean isClosing) {
+    var sources = new ArrayList<Integer>();
+    runRoundsUntil(() -> getDirectory().getJobs().isEmpty());
+    runRoundsUntil(
+        () -> {
+          for (PlannedJob job : getDirectory().getJobs()) {
+            if (job.tier() <= Addresses.TOP_LEVEL == isClosing) {
+              Arrays.stream(job.outputs().getFirst().sources()).forEach(sources::add);
+            }
+          }
+          return !sources.isEmpty();
+        });
+    SlotId slot = getDirectory().getSlotId(sources.getLast());
+    forger.forgeSlot(slot);
+    runRoundsUntil(() -> getDirectory().getIncompleteBlockCount() == 1);
+    return slot;
+  }
+
+  /** Checks that jobs repair the stored shares, so that the extent of {@code slot} is released. */
+  private void checkRepairByJobs(SlotId slot) {
+    runRoundsUntil(() -> getDirectory().getDamagedSlotCount() == 0);
+    assertThat(getDirectory().getIncompleteBlockCount()).isZero();
+    assertThat(getDirectory().findArray(slot.counter())).isNull();
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FULL,true", "FULL,false", "SEED,false"})
+  void badSlotOfARoundAffectsOneRecordUntilItReturns(PadFormat format, boolean isClosing) {
+    createStoredShard(format);
+    forgeShareInRound(7, isClosing);
+    assertThat(getQuarantinedCount()).isEqualTo(1);
+
+    returnAllSlots();
+
+    assertThat(getQuarantinedCount()).isZero();
+    checkBody(fixture.execute(createFetch(7)), fixture.expectedBodies.get(7));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FULL,true", "SEED,false"})
+  void referenceFollowsItsBlockThroughStepsAndLeaders(PadFormat format, boolean isClosing) {
+    createStoredShard(format);
+    SlotId slot = forgeShareInRound(7, isClosing);
+    fixture.restartFromCheckpoint();
+    flushCache();
+    assertThat(listUnreadableIds()).containsExactly(7);
+    fixture.restartFromCheckpoint();
+    flushCache();
+    assertThat(getDirectory().getIncompleteBlockCount()).isEqualTo(1);
+
+    returnAllSlots();
+    fixture.restartFromCheckpoint();
+
+    checkRepairByJobs(slot);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FULL,true", "FULL,false", "SEED,false"})
+  void badSlotOfAJobIsRepairedByALaterJob(PadFormat format, boolean isClosing) {
+    createStoredShard(format);
+    SlotId slot = forgeShareInJob(isClosing);
+
+    returnAllSlots();
+
+    checkRepairByJobs(slot);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void roundCorrectsAStoredBlockThatNoJobHasRepairedYet(PadFormat format) {
+    createStoredShard(format);
+    forgeShareInJob(false);
+    List<Integer> unreadableIds = listUnreadableIds();
+    assertThat(unreadableIds).hasSize(1);
+    flushCache();
+
+    returnAllSlots();
+
+    assertThat(getDirectory().getIncompleteBlockCount()).isEqualTo(1);
+    int id = unreadableIds.getFirst();
+    checkBody(fixture.execute(createFetch(id)), fixture.expectedBodies.get(id));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void badLogCellsOfARefillAffectTheirRecordsUntilTheyReturn(PadFormat format) {
+    createShard(format);
+    fixture.restartFromCheckpoint();
+    // The new epoch closes the last extent, and its refill starts after the listings.
+    int extentCount = getDirectory().listRetainedLogs().size();
+    fixture.runUntil(() -> getDirectory().listRetainedLogs().size() > extentCount);
+    RetainedLog log = getDirectory().listRetainedLogs().getLast();
+    var offsets = new ArrayList<Integer>();
+    getDirectory().forEachLoggedBlock(log, (_, offset, _) -> offsets.add(offset));
+    for (int provider = 0; provider < 4; provider++) {
+      int cell = offsets.get(offsets.size() - 1 - 10 * provider) / StoredArray.SHARE_BYTES;
+      forger.forgeSlot(new SlotId(log.extent().name().counter(), provider, cell));
+    }
+
+    List<Integer> unreadableIds = listUnreadableIds();
+    assertThat(unreadableIds).hasSizeBetween(4, 12);
+    assertThat(getQuarantinedCount()).isEqualTo(4);
+    flushCache();
+    assertThat(getDirectory().getIncompleteBlockCount()).isGreaterThan(4);
+    returnAllSlots();
+
+    fixture.checkAllRecords();
+  }
+
+  @Test
+  void unreadableRecordsCanBeOverwrittenAndDeleted() {
+    createStoredShard(PadFormat.SEED);
+    forgeShareInRound(7, true);
+    forgeShareInRound(8, false);
+    flushCache();
+
+    fixture.storeRecords(7, 1, 2);
+    fixture.expectedBodies.remove(8);
+    assertThat(fixture.execute(new Operation.Delete(computeTag(8), Precondition.NONE, null)))
+        .isInstanceOf(Outcome.Deleted.class);
+
+    assertThat(getDirectory().getIncompleteBlockCount()).isZero();
+    assertThat(fixture.execute(createFetch(8))).isInstanceOf(Outcome.NotFound.class);
+    flushCache();
+    fixture.checkAllRecords();
+  }
+
+  @Test
+  void newLeaderKeepsAReturnedSlotThatIsMissingAgain() {
+    createStoredShard(PadFormat.SEED);
+    SlotId slot = forgeShareInJob(false);
+    returnAllSlots();
+
+    forger.forgeSlot(slot);
+    fixture.restartFromCheckpoint();
+    fixture.scheduler.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(getQuarantinedCount()).isEqualTo(1);
+    returnAllSlots();
+    checkRepairByJobs(slot);
+  }
+
+  @Test
+  void readsWaitAtTheLimitsAndNoRecordIsLost() {
+    createStoredShard(PadFormat.SEED);
+    setItemsMissing(true);
+    fixture.restartFromCheckpoint();
+    fixture.submit(createFetch(1));
+    fixture.scheduler.advanceTime(Duration.ofSeconds(20));
+
+    assertThat(getDirectory().getDamagedSlotCount()).isBetween(1, DamageTable.MAX_SLOT_COUNT);
+    assertThat(fixture.execute(createFetch(1))).isInstanceOf(Outcome.Refused.class);
+    setItemsMissing(false);
+    returnAllSlots();
+    fixture.scheduler.advanceTime(Duration.ofSeconds(35));
+
+    fixture.checkAllRecords();
+  }
+
+  private void setItemsMissing(boolean isMissing) {
+    for (var member : fixture.membership.listActiveNodes(getDirectory().getProviderOfTier(0))) {
+      fixture.providers.getNode(member.id()).setMissingItems(_ -> isMissing);
+    }
+  }
+
+  @Test
+  void silenceIsNotDamage() {
+    createStoredShard(PadFormat.SEED);
+    for (var member : fixture.membership.listActiveNodes(0)) {
+      fixture
+          .providers
+          .getNode(member.id())
+          .setRejectedRequests(Request.GetSlots.class::isInstance);
+    }
+
+    assertThat(fixture.execute(createFetch(1)))
+        .isInstanceOf(Outcome.Refused.class)
+        .isNotEqualTo(UNREADABLE);
+    assertThat(getDirectory().getDamagedSlotCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void randomDamageUnderLoadAndChangesOfLeaderLosesNothing(PadFormat format) {
+    createShard(format);
+    var random = new SplittableRandom(1);
+    int unreadableCount = 0;
+    for (int cycle = 0; cycle < 8; cycle++) {
+      forgeRandomSlots(random);
+      fixture.storeRecords(random.nextInt(RECORD_COUNT - 100), 100, cycle);
+      IntStream.range(0, 200)
+          .forEach(_ -> fixture.submit(createFetch(random.nextInt(RECORD_COUNT))));
+      fixture.scheduler.advanceTime(Duration.ofNanos(random.nextLong(100_000_000)));
+      fixture.restartFromCheckpoint();
+      unreadableCount += listUnreadableIds().size();
+      if (cycle % 3 == 2) {
+        forger.returnAllSlots();
+      }
+    }
+    returnAllSlots();
+
+    assertThat(unreadableCount).isGreaterThan(20);
+    fixture.checkAllRecords();
+    runRoundsUntil(() -> getDirectory().getDamagedSlotCount() == 0);
+    flushCache();
+    fixture.checkAllRecords();
+  }
+
+  private void forgeRandomSlots(SplittableRandom random) {
+    var arrays = new ArrayList<StoredArray>();
+    getDirectory().forEachArray(arrays::add);
+    for (int count = 0; count < 5; count++) {
+      StoredArray array = arrays.get(random.nextInt(arrays.size()));
+      random
+          .ints(10, 0, array.slotCount())
+          .forEach(rank -> forger.forgeSlot(SlotId.forArray(array, rank)));
+    }
+    for (RetainedLog log : getDirectory().listRetainedLogs()) {
+      random
+          .ints(10, 0, Arrays.stream(log.batchCellCounts()).sum())
+          .mapToObj(cell -> new SlotId(log.extent().name().counter(), random.nextInt(4), cell))
+          .forEach(forger::forgeSlot);
+    }
+  }
+}
