@@ -22,6 +22,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Sealing, striping and listing arrays](array-store.md)
 - [Hedged rounds](hedged-rounds.md)
 - [Permutations, pads and the record cipher](engine-ciphers.md)
+- [The CPU time of jobs and rounds](job-and-round-cost.md)
 - [Planning and running jobs](engine-jobs.md)
 - [Pacing jobs, and the steps that unblock requests](engine-pacing.md)
 

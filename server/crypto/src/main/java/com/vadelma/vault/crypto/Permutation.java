@@ -52,18 +52,59 @@ public final class Permutation {
   }
 
   public int getPosition(int rank) {
-    int value = Objects.checkIndex(rank, size);
-    do {
-      int left = value / radix;
-      int right = value % radix;
-      for (int offset = 0; offset < roundTables.length; offset += radix) {
-        int sum = addDigits(left, roundTables[offset + right]);
-        left = right;
-        right = sum;
-      }
-      value = left * radix + right;
-    } while (value >= size);
+    return walkCycle(computeImage(Objects.checkIndex(rank, size)));
+  }
+
+  private int walkCycle(int image) {
+    int value = image;
+    while (value >= size) {
+      value = computeImage(value);
+    }
     return value;
+  }
+
+  private int computeImage(int value) {
+    int left = value / radix;
+    int right = value % radix;
+    for (int offset = 0; offset < roundTables.length; offset += radix) {
+      int sum = addDigits(left, roundTables[offset + right]);
+      left = right;
+      right = sum;
+    }
+    return left * radix + right;
+  }
+
+  /**
+   * Replaces each of {@code ranks} by its position in the permutation with the same index.
+   *
+   * <p>The 24 table loads of one rank depend on each other, and most miss the processor's cache. So
+   * this runs each Feistel round for all ranks, whose loads then overlap.
+   */
+  public static void convertRanksToPositions(Permutation[] permutations, int[] ranks) {
+    int[] left = new int[ranks.length];
+    int[] right = new int[ranks.length];
+    for (int index = 0; index < ranks.length; index++) {
+      Permutation permutation = permutations[index];
+      left[index] = Objects.checkIndex(ranks[index], permutation.size) / permutation.radix;
+      right[index] = ranks[index] % permutation.radix;
+    }
+    for (int round = 0; round < ROUND_COUNT; round += 2) {
+      applyRoundOfEach(permutations, round, left, right);
+      applyRoundOfEach(permutations, round + 1, right, left);
+    }
+    for (int index = 0; index < ranks.length; index++) {
+      Permutation permutation = permutations[index];
+      ranks[index] = permutation.walkCycle(left[index] * permutation.radix + right[index]);
+    }
+  }
+
+  private static void applyRoundOfEach(
+      Permutation[] permutations, int round, int[] targets, int[] arguments) {
+    for (int index = 0; index < targets.length; index++) {
+      Permutation permutation = permutations[index];
+      int digit = permutation.roundTables[round * permutation.radix + arguments[index]];
+      targets[index] = permutation.addDigits(targets[index], digit);
+    }
   }
 
   /** Returns the position of each rank, faster than {@link #getPosition} could. */

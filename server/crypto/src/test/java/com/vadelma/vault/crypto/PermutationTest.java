@@ -26,6 +26,23 @@ class PermutationTest {
   }
 
   @Test
+  void batchOfRanksInDifferentArraysHasThePositionsOfSingleLookups() {
+    var permutations = new Permutation[2000];
+    int[] ranks = new int[permutations.length];
+    int[] expectedPositions = new int[permutations.length];
+    for (int index = 0; index < ranks.length; index++) {
+      int size = 1 + index % 500;
+      permutations[index] = Permutation.forArray(keyring, 0, 1, 2, index, 1, size);
+      ranks[index] = random.nextInt(size);
+      expectedPositions[index] = permutations[index].getPosition(ranks[index]);
+    }
+
+    Permutation.convertRanksToPositions(permutations, ranks);
+
+    assertThat(ranks).isEqualTo(expectedPositions);
+  }
+
+  @Test
   void orderDependsOnKeyringAndEachPartOfName() {
     List<Permutation> permutations =
         List.of(

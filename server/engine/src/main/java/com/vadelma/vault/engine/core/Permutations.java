@@ -3,7 +3,11 @@ package com.vadelma.vault.engine.core;
 import com.vadelma.vault.crypto.Permutation;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.storage.arrays.SlotList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
 
 /** The permutations of the arrays that rounds read, created at their first use. */
 public final class Permutations {
@@ -15,14 +19,29 @@ public final class Permutations {
     this.context = context;
   }
 
-  /** {@code array} must be a job's: the pads of a log extent share one name. */
-  public int getPosition(StoredArray array, int rank) {
+  /**
+   * Returns the slot of each of {@code ranks} in the array with the same index. The arrays must be
+   * those of jobs: the pads of a log extent share one name.
+   */
+  public SlotList listSlots(List<StoredArray> arrays, IntList ranks) {
+    var permutations = new Permutation[arrays.size()];
+    Arrays.setAll(permutations, index -> getPermutation(arrays.get(index)));
+    int[] positions = ranks.toIntArray();
+    Permutation.convertRanksToPositions(permutations, positions);
+    var slots = new SlotList(positions.length);
+    for (int index = 0; index < positions.length; index++) {
+      slots.addSlot(arrays.get(index), positions[index]);
+    }
+    return slots;
+  }
+
+  private Permutation getPermutation(StoredArray array) {
     Permutation permutation = permutationsByCounter.get(array.name().counter());
     if (permutation == null) {
       permutation = createPermutation(array);
       permutationsByCounter.put(array.name().counter(), permutation);
     }
-    return permutation.getPosition(rank);
+    return permutation;
   }
 
   public Permutation createPermutation(StoredArray array) {

@@ -101,9 +101,8 @@ public final class StepReader {
         if (address != Addresses.NONE) {
           StoredArray array = directory.getArray(Addresses.getHandle(address));
           ProviderSlots provider = providers.get(array.provider());
-          int rank = Addresses.getRank(address);
-          provider.slots.addSlot(array, permutations.getPosition(array, rank));
-          provider.ranks.add(rank);
+          provider.arrays.add(array);
+          provider.ranks.add(Addresses.getRank(address));
           provider.targets.add((realTiers & (1 << tier)) == 0 ? null : assembly);
         }
       }
@@ -113,11 +112,11 @@ public final class StepReader {
       for (int index = 0; index < providers.size(); index++) {
         int provider = index;
         ProviderSlots slots = providers.get(provider);
+        SlotList slotList = permutations.listSlots(slots.arrays, slots.ranks);
         new RepeatedRead(
                 context,
                 damage,
-                (sink, callback) ->
-                    arrays.readSlots(provider, slots.slots, priority, sink, callback),
+                (sink, callback) -> arrays.readSlots(provider, slotList, priority, sink, callback),
                 slots,
                 this::onProviderComplete)
             .start();
@@ -139,14 +138,14 @@ public final class StepReader {
   }
 
   private final class ProviderSlots implements RepeatedRead.Sink {
-    final SlotList slots;
+    final List<StoredArray> arrays;
     final IntArrayList ranks;
 
     /** For each slot, the block of which it holds a share, or null. */
     final List<@Nullable Assembly> targets;
 
     ProviderSlots(int stepCount) {
-      slots = new SlotList(stepCount);
+      arrays = new ArrayList<>(stepCount);
       ranks = new IntArrayList(stepCount);
       targets = new ArrayList<>(stepCount);
     }
@@ -155,14 +154,14 @@ public final class StepReader {
     public void acceptValue(int index, byte[] buffer, int offset) {
       Assembly target = targets.get(index);
       if (target != null) {
-        int valueBytes = slots.getArray(index).valueBytes();
+        int valueBytes = arrays.get(index).valueBytes();
         expander.xorShare(buffer, offset, valueBytes, target.value, 0, target.value.length);
       }
     }
 
     @Override
     public SlotId getSlotId(int index) {
-      return SlotId.forArray(slots.getArray(index), ranks.getInt(index));
+      return SlotId.forArray(arrays.get(index), ranks.getInt(index));
     }
 
     @Override

@@ -126,7 +126,8 @@ final class BlockWorkload {
     for (int step : steps) {
       int address = round.getAddress(step, tier);
       StoredArray array = directory.getArray(Addresses.getHandle(address));
-      slots.addSlot(array, permutations.getPosition(array, Addresses.getRank(address)));
+      int rank = Addresses.getRank(address);
+      slots.addSlot(array, permutations.createPermutation(array).getPosition(rank));
     }
     var results = new ArrayList<int[]>();
     fixture
