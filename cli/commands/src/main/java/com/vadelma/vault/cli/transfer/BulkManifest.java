@@ -23,10 +23,8 @@ final class BulkManifest {
   static final long UNKNOWN_COUNT = -1;
   private static final List<String> SECTIONS = List.of("output", "deleted", "error");
   private static final int MAX_MANIFEST_BYTES = 64 << 20;
-  private static final Pattern METADATA_KEY =
-      Pattern.compile("\"(transactionTime|output|eventId)\"\\s*:");
-  private static final Pattern RECORD_START =
-      Pattern.compile("[^{]*\\{\\s*\"(resourceType|id)\"\\s*:");
+  private static final Pattern MANIFEST_KEY =
+      Pattern.compile("\"(transactionTime|requiresAccessToken|output|deleted|error)\"\\s*:");
 
   /**
    * One listed file.
@@ -59,7 +57,7 @@ final class BulkManifest {
             BOMInputStream.builder().setInputStream(ImportInput.openUnverified(file)).get())) {
       input.mark(InputFormat.HEAD_BYTES);
       String head = new String(input.readNBytes(InputFormat.HEAD_BYTES), ISO_8859_1);
-      if (RECORD_START.matcher(head).lookingAt() || !METADATA_KEY.matcher(head).find()) {
+      if (!mayBeMetadata(head)) {
         return Optional.empty();
       }
       input.reset();
@@ -80,6 +78,12 @@ final class BulkManifest {
     } catch (IOException | BadLineException _) {
       return Optional.empty();
     }
+  }
+
+  /** Spares the data files a parse. Unlike a manifest, a log has the key {@code resourceType}. */
+  private static boolean mayBeMetadata(String head) {
+    return head.contains("\"eventId\"")
+        || (!head.contains("\"resourceType\"") && MANIFEST_KEY.matcher(head).find());
   }
 
   /** Returns whether {@code fields} are those of a manifest, or of a line of a log. */
@@ -126,7 +130,7 @@ final class BulkManifest {
 
   private static long readCount(JsonSlice.Fields fields, String key) {
     String json = new String(fields.getValue(key).copyBytes(), ISO_8859_1);
-    return NumberUtils.toLong(StringUtils.strip(json, "\""), UNKNOWN_COUNT);
+    return (long) NumberUtils.toDouble(StringUtils.strip(json, "\""), UNKNOWN_COUNT);
   }
 
   Collection<Item> listItems() {

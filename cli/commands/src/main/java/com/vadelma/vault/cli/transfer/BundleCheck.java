@@ -83,7 +83,11 @@ final class BundleCheck {
         && firstRecord.condition().equals(secondRecord.condition())) {
       return isCreate && hasOtherUrl;
     }
-    return isTransaction || (isBatch ? isCreate && !firstRecord.isDeletion() : hasOtherUrl);
+    // To a FHIR server, a later PUT or DELETE of that id does not mean the created resource.
+    boolean hasCreate =
+        firstRecord.condition().kind() == EntryCondition.Kind.CREATE
+            || (isCreate && !firstRecord.isDeletion());
+    return isTransaction || (isBatch ? hasCreate : hasOtherUrl);
   }
 
   /**

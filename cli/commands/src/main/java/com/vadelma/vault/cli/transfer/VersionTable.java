@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.apache.commons.codec.digest.MurmurHash3;
 
 /**
@@ -115,7 +116,7 @@ final class VersionTable {
                 ? Integer.parseInt(meta.versionId())
                 : NO_VERSION,
             parseTime(meta.lastUpdated()),
-            MurmurHash3.hash32x86(record.body()),
+            computeContentHash(record.body()),
             fileIndex,
             hadPrefix,
             record.isDeletion());
@@ -134,6 +135,12 @@ final class VersionTable {
     boolean inheritsVersion = current.isDeletion && !hasVersion;
     writeSlot(slot, current, inheritsVersion ? previous : current);
     return true;
+  }
+
+  private static int computeContentHash(byte[] body) {
+    var checksum = new CRC32C();
+    checksum.update(body);
+    return (int) checksum.getValue();
   }
 
   private boolean supersedes(Version current, Version previous) throws BadLineException {

@@ -276,6 +276,16 @@ class BundleRequestTest {
   }
 
   @Test
+  void batchDoesNotReplaceOrDeleteWhatItCreates() throws IOException {
+    String create = formatEntry("POST", "Patient", EXISTING);
+
+    assertThat(importBundle("batch", create, formatEntry("PUT", "Patient/1", NEW))).isOne();
+    assertThat(importBundle("batch", create, formatDeletion("Patient/1"))).isOne();
+
+    assertOnlyExistingRemains();
+  }
+
+  @Test
   void resumedImportDoesNotApplyTheRestOfARejectedTransaction() throws IOException {
     importer.records.put("Patient/1", EXISTING);
     String transaction =

@@ -238,7 +238,7 @@ class ImportOrderTest {
           output  | 'type':'Patient','url':'a'},{'type':'Patient','url':'b'             | 1 of 2 files of the type Patient
           output  | 'type':'Observation','url':'Observation.ndjson'                     | 0 of 1 files
           output  | 'type':'Observation','url':'Observation.ndjson','count':0           |
-          output  | 'url':'a','count':3                                                 | 2 of 3 resources of any type
+          output  | 'url':'a','count':3.0                                               | 2 of 3 resources of any type
           deleted | 'type':'Bundle','url':'1.Bundle.ndjson'                             | 0 of 1 files of the type Bundle
           error   | 'type':'OperationOutcome','url':'e.ndjson'                          | a file of errors
           link    | 'relation':'next','url':'2'                                         | a next page
