@@ -40,3 +40,21 @@ An export's time ranks below `meta.lastUpdated`, and a backup's time is never co
 
 The first guess was to look up each listed URL's file name. SMART Fetch always renames the files, and SMART's bulk data client can. So names are used where they match,
 and the counts of each resource type otherwise. Lines are counted during the import, so an incomplete export is stored and reported, not refused.
+
+## Cost
+
+Three cores of a machine with a load average over 100, so only alternating runs can be compared. The figures are the CPU time of `import`.
+
+| Input | Store | 0.4.0, s | With these checks, s |
+| --- | --- | --- | --- |
+| 224,640 lines without versions | A stub; median of 3 | 3.7 | 4.6 |
+| The same with `meta.lastUpdated` | A stub; median of 3 | 4.0 | 6.8 |
+| 84 Synthea Bundles | A stub; median of 3 | 7.2 | 8.1 |
+| 60,000 lines without versions | A cluster on the same cores; two runs | 14.1, 16.2 | 16.3, 14.9 |
+| The same with `meta.lastUpdated` | A cluster on the same cores; two runs | 15.9, 15.3 | 18.6, 18.2 |
+
+In a profile of the second row, parsing the times took 14% of the samples, the check of each id 5% and the hash of each body 5%. That hash is now a CRC-32C, whose gain was not measured.
+A parser of our own for the times was not tried.
+
+A real Synthea run of 16 files and 9,140 resources took 14 reads, and a second import changed no record.
+95 mechanical variants of three samples found one silent fault: a manifest's `count` of `5.0` was ignored.
