@@ -84,7 +84,11 @@ public final class FaultInjector {
     List<Fault> enabledFaults = faults.subList(0, cluster.random.nextInt(1, faults.size() / 2));
     long maxGapNanos = MILLISECONDS.toNanos(cluster.random.nextInt(200, 2000));
     long endNanos = cluster.events.getNowNanos() + durationNanos;
-    cluster.storageNodes.forEach(SimulatedStorageNode::saveDiskImage);
+    // An image keeps the files that its node deletes, so only nodes that may be rolled back get
+    // one.
+    boolean mayRollBackAny = cluster.scenario.kind() == Scenario.Kind.PROVIDER_DATA_LOSS;
+    (mayRollBackAny ? cluster.storageNodes : unreliableNodes)
+        .forEach(SimulatedStorageNode::saveDiskImage);
     while (cluster.events.getNowNanos() < endNanos) {
       cluster.events.runFor(cluster.random.nextLong(maxGapNanos));
       injectFault(cluster.drawElement(enabledFaults));

@@ -207,7 +207,7 @@ public final class MemoryDisk implements Disk {
         throw new IOException("No space left on device");
       }
       if (end > cached.length) {
-        cached = Arrays.copyOf(cached, Math.max(end, 2 * cached.length));
+        cached = Arrays.copyOf(cached, Math.max(end, cached.length + cached.length / 2));
         isShared = false;
       }
       copyIfShared();

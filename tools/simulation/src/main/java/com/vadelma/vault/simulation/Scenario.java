@@ -31,7 +31,7 @@ public record Scenario(
     NO_FAULTS,
     /** Any, but only one node of each provider loses data between two repairs. */
     SURVIVABLE_FAULTS,
-    /** Also the disks of a whole provider. Records may become unreadable, but never wrong. */
+    /** Also data at all nodes of a provider. Records may become unreadable, but never wrong. */
     PROVIDER_DATA_LOSS,
     /** Also the disks of all gateways, once, followed by a recovery from the backup. */
     GATEWAY_DATA_LOSS

@@ -60,7 +60,7 @@ final class ExtentChecker implements SimulatedNetwork.Listener {
     return Objects.requireNonNull(states.get(new Key(provider, name.epoch(), name.counter())));
   }
 
-  private @Nullable ExtentState findState(int provider, DecodedLabel id) {
+  @Nullable ExtentState findState(int provider, DecodedLabel id) {
     return states.get(new Key(provider, id.epoch(), id.counter()));
   }
 

@@ -33,6 +33,7 @@ final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
   final ExtentChecker extents;
   final ContactChecker contacts = new ContactChecker();
   final CommandChecker commands;
+  final SlotDamager damager = new SlotDamager(this);
 
   ObliviousCluster(
       long seed, Function<RandomGenerator, Scenario> drawScenario, EngineDecorator decorator) {

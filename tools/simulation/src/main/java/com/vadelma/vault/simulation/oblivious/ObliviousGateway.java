@@ -2,8 +2,10 @@ package com.vadelma.vault.simulation.oblivious;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.EngineEnvironment;
 import com.vadelma.vault.engine.ObliviousShard;
@@ -26,6 +28,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A gateway that runs the production replica of one shard, with two worker threads. */
 final class ObliviousGateway implements SimulatedReplica {
@@ -48,7 +51,8 @@ final class ObliviousGateway implements SimulatedReplica {
 
   private static Incarnation createIncarnation(String name, ObliviousCluster cluster) {
     SimulatedProcess process = cluster.createProcess();
-    StorageTransport network = cluster.network.createTransport(name, process);
+    StorageTransport network =
+        cluster.damager.decorateTransport(cluster.network.createTransport(name, process));
     StorageTransport shardTransport =
         (node, request, timeoutNanos, callback) -> {
           long sentEventNumber = cluster.events.getEventNumber();
@@ -63,6 +67,8 @@ final class ObliviousGateway implements SimulatedReplica {
                 callback.accept(response);
               });
         };
+    var keyring = new DelayedView<>(cluster::getKeyring, process, cluster.random);
+    var membership = new DelayedView<>(cluster::getMembership, process, cluster.random);
     var shard =
         new ObliviousShard(
             new EngineEnvironment(
@@ -71,10 +77,10 @@ final class ObliviousGateway implements SimulatedReplica {
                 cluster.scenario.settings(),
                 process,
                 cluster.secureRandom,
-                cluster::getKeyring,
-                cluster::getMembership,
+                keyring,
+                membership,
                 cluster.decorator.decorateTransport(shardTransport, process),
-                createJobRunner(cluster, process, network),
+                createJobRunner(cluster, process, network, keyring, membership),
                 new CacheMemory(0),
                 new ShardMetrics() {},
                 StorageMetrics.NONE,
@@ -84,7 +90,11 @@ final class ObliviousGateway implements SimulatedReplica {
   }
 
   private static JobRunner createJobRunner(
-      ObliviousCluster cluster, SimulatedProcess process, StorageTransport network) {
+      ObliviousCluster cluster,
+      SimulatedProcess process,
+      StorageTransport network,
+      Supplier<Keyring> keyring,
+      Supplier<Membership> membership) {
     var workers = new ArrayList<StorageEnvironment>();
     while (workers.size() < WORKER_COUNT) {
       workers.add(
@@ -93,8 +103,8 @@ final class ObliviousGateway implements SimulatedReplica {
               () -> 1,
               new DelayedScheduler(process, cluster.random, MAX_WORKER_DELAY_NANOS),
               cluster.random.split(),
-              cluster::getKeyring,
-              cluster::getMembership,
+              keyring,
+              membership,
               cluster.decorator.decorateTransport(network, process),
               StorageMetrics.NONE));
     }

@@ -24,9 +24,13 @@ final class ObliviousScenarios {
   private ObliviousScenarios() {}
 
   static Scenario drawScenario(RandomGenerator random) {
-    return drawScenario(
-        random.nextInt(10) == 0 ? Scenario.Kind.NO_FAULTS : Scenario.Kind.SURVIVABLE_FAULTS,
-        random);
+    Scenario.Kind kind =
+        switch (random.nextInt(10)) {
+          case 0 -> Scenario.Kind.NO_FAULTS;
+          case 1 -> Scenario.Kind.PROVIDER_DATA_LOSS;
+          default -> Scenario.Kind.SURVIVABLE_FAULTS;
+        };
+    return drawScenario(kind, random);
   }
 
   static Scenario drawScenario(Scenario.Kind kind, RandomGenerator random) {

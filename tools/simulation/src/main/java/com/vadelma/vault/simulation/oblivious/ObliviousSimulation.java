@@ -37,6 +37,7 @@ public final class ObliviousSimulation {
   private static final int EPISODE_COUNT = 3;
   private static final long EPISODE_NANOS = SECONDS.toNanos(4);
   private static final long SERVICE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final int MAX_PAD_CYCLE_SECONDS = 180;
   private static final int MAX_PROVIDER_DELAY_MILLIS = 40;
 
   /** A run that writes more has a livelock. */
@@ -52,6 +53,7 @@ public final class ObliviousSimulation {
   private final HistoryRecorder recorder;
   private final InventoryChecker inventory;
   private SimulatedClients clients;
+  private boolean hasLostSlots;
 
   /** The records that were written during a lasting fault that stops the shard. */
   private List<String> unreadableIds = List.of();
@@ -109,17 +111,33 @@ public final class ObliviousSimulation {
 
   private void runPhases() {
     startCluster();
-    checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "the first stores");
     List<SimulatedStorageNode> unreliableNodes = FaultInjector.drawUnreliableNodes(cluster);
-    for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+    boolean hasFaultsDuringCreation =
+        cluster.scenario.hasFaults() && cluster.random.nextInt(4) == 0;
+    if (hasFaultsDuringCreation) {
       runEpisode(unreliableNodes);
+    }
+    checkService(
+        cluster.events.runUntil(SERVICE_TIMEOUT_NANOS, cluster.getCommittedDirectory()::isCreated),
+        "the creation");
+    checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "the first stores");
+    for (int episode = hasFaultsDuringCreation ? 1 : 0; episode < EPISODE_COUNT; episode++) {
+      if (episode == EPISODE_COUNT - 1
+          && cluster.scenario.kind() == Scenario.Kind.PROVIDER_DATA_LOSS) {
+        recorder.recordEvent(cluster.damager.damageSlots(true));
+        hasLostSlots = true;
+      }
+      runEpisode(unreliableNodes);
+      if (episode == 1 && cluster.random.nextInt(5) == 0) {
+        checkService(clients.deleteAllRecords(SERVICE_TIMEOUT_NANOS), "shrinking the shard");
+      }
     }
     checkService(clients.storeSomeRecords(SERVICE_TIMEOUT_NANOS), "storing after the faults");
     checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back of those stores");
     if (!cluster.scenario.hasFaults()) {
       checkAnswersWithoutFaults();
     }
-    if (cluster.scenario.hasFaults() && cluster.random.nextBoolean()) {
+    if (cluster.scenario.hasFaults() && !hasLostSlots && cluster.random.nextBoolean()) {
       runLastingFault();
     } else {
       recorder.recordEvent("wait until the shard is idle");
@@ -136,12 +154,14 @@ public final class ObliviousSimulation {
       delayMillis.add(isDistant ? cluster.random.nextInt(MAX_PROVIDER_DELAY_MILLIS) : 0);
       cluster.network.setProviderDelay(provider, MILLISECONDS.toNanos(delayMillis.getLast()));
     }
-    recorder.recordEvent("start with provider delays of " + delayMillis + " ms");
+    int nodeCount = cluster.scenario.nodesPerProvider();
+    int machineCount =
+        cluster.random.nextInt(5) == 0 ? cluster.random.nextInt(1, nodeCount) : nodeCount;
+    cluster.limitMachineCount(machineCount);
+    recorder.recordEvent(
+        "start on %d machines, with provider delays of %s ms".formatted(machineCount, delayMillis));
     cluster.startNodes();
     checkPutBytesPeriodically();
-    checkService(
-        cluster.events.runUntil(SERVICE_TIMEOUT_NANOS, cluster.getCommittedDirectory()::isCreated),
-        "the creation");
   }
 
   private void runEpisode(List<SimulatedStorageNode> unreliableNodes) {
@@ -150,14 +170,26 @@ public final class ObliviousSimulation {
       boolean losesHeartbeats = cluster.random.nextInt(3) == 0;
       cluster.log.setHeartbeatLossProbability(losesHeartbeats ? cluster.random.nextDouble() : 0);
       var injector = new FaultInjector(cluster, recorder, unreliableNodes);
+      if (cluster.random.nextInt(3) == 0) {
+        recorder.recordEvent(cluster.damager.damageSlots(false));
+      }
       injector.injectFaults(EPISODE_NANOS);
       injector.endAllFaults();
+      cluster.damager.endTemporaryDamage();
       cluster.log.setHeartbeatLossProbability(0);
     } else {
       cluster.events.runFor(EPISODE_NANOS);
     }
     cluster.events.runFor(SECONDS.toNanos(1));
+    for (int seconds = 0; cluster.damager.mayBindLostPads(); seconds++) {
+      checkService(seconds < MAX_PAD_CYCLE_SECONDS, "replacing the arrays with lost slots");
+      cluster.events.runFor(SECONDS.toNanos(1));
+    }
     clients.stopClients();
+    if (hasLostSlots) {
+      clients.fetchAllRecords(SECONDS.toNanos(3));
+      checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "overwriting lost records");
+    }
     checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
     waitForPlannedJobs();
     checkReplicas();
