@@ -27,6 +27,9 @@ public final class ArrayLabels {
 
   private static final int OWNER_INDEX = EXTENT_INDEX - 1;
 
+  /** Like {@link #EXTENT_INDEX}, for an extent of the directory's backup. */
+  public static final int BACKUP_INDEX = EXTENT_INDEX - 2;
+
   private final Cipher encryptor;
   private final Cipher decryptor;
   private final long owner;
@@ -57,7 +60,7 @@ public final class ArrayLabels {
     return (int) secondWord & EXTENT_INDEX;
   }
 
-  /** Returns the value that groups these extents, and no backup or document, in a listing. */
+  /** Returns the value that groups these extents, and no document, in a listing. */
   public long getOwner() {
     return owner;
   }

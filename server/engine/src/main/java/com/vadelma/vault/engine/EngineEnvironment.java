@@ -22,6 +22,7 @@ import java.util.function.Supplier;
  * @param membership read again periodically
  * @param transport should call back on the shard's thread, which then needs no hand-over
  * @param backgroundExecutor encrypts and decrypts large records
+ * @param snapshotExecutor serializes the directory for full backups
  */
 public record EngineEnvironment(
     int shard,
@@ -36,4 +37,5 @@ public record EngineEnvironment(
     CacheMemory cacheMemory,
     ShardMetrics metrics,
     StorageMetrics storageMetrics,
-    Executor backgroundExecutor) {}
+    Executor backgroundExecutor,
+    Executor snapshotExecutor) {}

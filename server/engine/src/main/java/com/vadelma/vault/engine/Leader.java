@@ -10,6 +10,8 @@ import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.backup.BackedUpState;
+import com.vadelma.vault.engine.backup.LeaderBackupHost;
 import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.Barrier;
 import com.vadelma.vault.engine.core.LeaderContext;
@@ -22,6 +24,8 @@ import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.StorageEnvironment;
+import com.vadelma.vault.storage.backup.BackupTail;
+import com.vadelma.vault.storage.backup.BackupWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * BEGINNING -> CHECKING  the epoch's first log entry is applied, and with it all earlier ones
  * CHECKING  -> CREATING  the providers hold nothing that the directory does not know
- * CREATING  -> SERVING   the shard has its first arrays
+ * CREATING  -> SERVING   the shard has its first arrays, and a recovered one its first full backup
  * </pre>
  *
  * Operations that arrive before it serves wait, up to their timeout.
@@ -60,6 +64,9 @@ final class Leader {
   private final BlockCache cache = new BlockCache();
   private final Proposer proposer;
   private final ShardStorage storage;
+  private final BackupTail tail;
+  private final BackupWriter backup;
+  private final ReplicatedLog log;
   private final RecordService records;
   private final OperationTracker tracker;
   private @Nullable DataPath dataPath;
@@ -69,12 +76,14 @@ final class Leader {
   /** {@code onFailure} must stop this leader, and may start another in the same term. */
   Leader(
       EngineEnvironment environment,
-      ShardDirectory directory,
+      BackedUpState state,
       ReplicatedLog log,
       long term,
       Runnable onFailure) {
     this.environment = environment;
-    this.directory = directory;
+    this.log = log;
+    directory = state.directory();
+    tail = state.tail();
     context =
         new LeaderContext(
             environment.shard(),
@@ -96,13 +105,16 @@ final class Leader {
                 environment.membership(),
                 environment.transport(),
                 environment.storageMetrics()),
-            new StorageHost());
+            new StorageHost(),
+            new LeaderBackupHost(context, proposer, tail, term, environment.snapshotExecutor()));
+    backup = storage.getBackup();
     records =
         new RecordService(
             context,
             barrier,
             proposer,
             cache,
+            backup,
             environment.backgroundExecutor(),
             environment.random());
     tracker = records.getTracker();
@@ -140,6 +152,7 @@ final class Leader {
 
   /** Follows the results of all commands of one of this leader's log entries. */
   void onLogEntryApplied() {
+    backup.onLogEntryApplied();
     proposer.onLogEntryApplied();
     if (phase == Phase.BEGINNING) {
       phase = Phase.CHECKING;
@@ -149,6 +162,7 @@ final class Leader {
   }
 
   void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
+    backup.recordRequest();
     RefusalCause cause = findRefusalCause(operation);
     if (cause == null) {
       records.submit(operation, callback, submissionNanos);
@@ -166,7 +180,7 @@ final class Leader {
       startDataPath();
     }
     if (dataPath != null && !storage.hasFoundUnknownExtent()) {
-      if (phase == Phase.CREATING && directory.isCreated()) {
+      if (phase == Phase.CREATING && directory.isCreated() && !backup.isAwaitingFullBackup()) {
         phase = Phase.SERVING;
         records.beginServing();
       }
@@ -194,6 +208,7 @@ final class Leader {
       return;
     }
     phase = Phase.CREATING;
+    backup.start();
     resizeCache();
     dataPath =
         new DataPath(context, barrier, proposer, storage, environment.jobRunner(), cache, records);
@@ -304,7 +319,7 @@ final class Leader {
         cache.getPinnedCount(),
         0,
         storage.countDegradedExtents(),
-        0,
+        backup.countBacklog(),
         nodes.stream()
             .map(
                 node ->
@@ -316,9 +331,10 @@ final class Leader {
             nodes.stream()
                 .filter(ShardStorage.NodeReport::rejectsWrites)
                 .map(ShardStorage.NodeReport::name)
-                .toList()),
+                .toList(),
+            backup.isBlocked() || backup.isProofOverdue()),
         null,
-        null);
+        tail.getPosition());
   }
 
   private final class StorageHost implements ShardStorage.Host {
@@ -336,6 +352,11 @@ final class Leader {
     @Override
     public void awaitBarrier(Runnable action) {
       proposer.awaitCommit(action);
+    }
+
+    @Override
+    public boolean mayHaveRestarted() {
+      return !tail.hasConfirmationAfter(log.getStartTerm());
     }
 
     @Override

@@ -5,18 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.directory.codec.LogEntryCodec;
 import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.backup.BackedUpState;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.SplitStatus;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -37,7 +36,8 @@ public final class ObliviousShard implements Shard {
   private final EngineEnvironment environment;
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
-  private ShardDirectory directory = new ShardDirectory();
+  private BackedUpState state = BackedUpState.createEmpty();
+  private ShardDirectory directory = state.directory();
   private @Nullable Leader leader;
   private Runnable restartLeader = () -> {};
 
@@ -112,6 +112,13 @@ public final class ObliviousShard implements Shard {
     return CompletableFuture.supplyAsync(this::buildStatus, environment.scheduler());
   }
 
+  private int findOldestKeyGeneration() {
+    int storedGeneration =
+        Math.min(
+            directory.getOldestKeyGeneration(), state.tail().getConfirmation().keyGeneration());
+    return Math.min(storedGeneration, environment.keyring().get().getCurrentGeneration());
+  }
+
   private ShardStatus buildStatus() {
     return new ShardStatus(
         environment.shard(),
@@ -119,8 +126,7 @@ public final class ObliviousShard implements Shard {
         directory.getBodyBytes(),
         directory.getStoredSlotCount(),
         countUnreadableSlots(),
-        Math.min(
-            directory.getOldestKeyGeneration(), environment.keyring().get().getCurrentGeneration()),
+        findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
             0, 0, MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
         null,
@@ -153,6 +159,7 @@ public final class ObliviousShard implements Shard {
   @Override
   public void applyLogEntry(long term, byte[] bytes) {
     LogEntry entry = LogEntryCodec.decodeLogEntry(bytes);
+    state.recordLogEntry(term, entry, bytes);
     Leader current = leader;
     if (current != null && entry.epoch() == current.getEpoch()) {
       if (directory.applyLogEntry(term, entry, current::onCommandApplied)) {
@@ -173,7 +180,7 @@ public final class ObliviousShard implements Shard {
   public void startLeading(ReplicatedLog log, long term) {
     stopLeading();
     restartLeader = () -> scheduleRestart(log, term);
-    leader = new Leader(environment, directory, log, term, restartLeader);
+    leader = new Leader(environment, state, log, term, restartLeader);
     leader.start();
   }
 
@@ -204,16 +211,16 @@ public final class ObliviousShard implements Shard {
 
   @Override
   public Checkpoint captureCheckpoint() {
-    Snapshot snapshot = directory.createSnapshot();
-    return output -> snapshot.writeTo(new DataOutputStream(output));
+    return state.captureCheckpoint();
   }
 
   @Override
   public Runnable readCheckpoint(InputStream input) throws IOException {
-    ShardDirectory restored = ShardDirectory.readFrom(new DataInputStream(input));
+    BackedUpState restored = BackedUpState.readFrom(new DataInputStream(input));
     return () -> {
       stopLeading();
-      directory = restored;
+      state = restored;
+      directory = restored.directory();
     };
   }
 }

@@ -61,6 +61,7 @@ class DamageLeakageTest {
     private final ShardFixture fixture = new ShardFixture(PadFormat.SEED);
     private final SlotForger forger = new SlotForger(fixture);
     private Set<Label> stripeLabels = Set.of();
+    private int withheldMask;
     private SlotId liveSlot;
     private SlotId unusedSlot;
     private int nextId;
@@ -116,6 +117,7 @@ class DamageLeakageTest {
       forger.forgeSlot(slot);
       StoredArray array = getDirectory().findArray(slot.counter());
       stripeLabels = new HashSet<>(forger.listStripeLabels(array, computePosition(slot)));
+      withheldMask = 1 << computePosition(slot) % ITEM_SLOTS;
       fixture.entrySizeListener = size -> trace.add(fixture.scheduler.nanoTime() + " " + size);
       fixture.providers.setRequestListener(
           (node, request) ->
@@ -136,7 +138,9 @@ class DamageLeakageTest {
 
     /** A retry names the withheld slot, which the provider has chosen itself. */
     private boolean isRetry(Request.GetSlots get) {
-      return get.getItemCount() == 1 && stripeLabels.contains(get.getLabel(0));
+      return get.getItemCount() == 1
+          && stripeLabels.contains(get.getLabel(0))
+          && get.getMask(0) == withheldMask;
     }
 
     private int computePosition(SlotId slot) {

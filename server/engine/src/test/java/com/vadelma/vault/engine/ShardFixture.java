@@ -63,6 +63,8 @@ final class ShardFixture {
   Consumer<Command> proposalListener = _ -> {};
   IntConsumer entrySizeListener = _ -> {};
   boolean commitsEntries = true;
+  long commitNanos = COMMIT_NANOS;
+  long startTerm = -1;
   boolean answersHeartbeats = true;
 
   private final EngineEnvironment environment;
@@ -106,6 +108,7 @@ final class ShardFixture {
               }
             },
             StorageMetrics.NONE,
+            scheduler,
             scheduler);
     shard = new ObliviousShard(environment);
     startLeading();
@@ -280,12 +283,17 @@ final class ShardFixture {
       LogEntryCodec.decodeLogEntry(entry).commands().forEach(proposalListener);
       entrySizeListener.accept(entry.length);
       scheduler.schedule(
-          COMMIT_NANOS,
+          commitNanos,
           () -> {
             if (entryTerm == term && commitsEntries) {
               shard.applyLogEntry(entryTerm, entry);
             }
           });
+    }
+
+    @Override
+    public long getStartTerm() {
+      return startTerm;
     }
 
     @Override

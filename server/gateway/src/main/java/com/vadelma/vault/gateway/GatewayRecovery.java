@@ -9,17 +9,18 @@ import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.engine.backup.ShardRecovery;
 import com.vadelma.vault.gateway.audit.AuditStartExchange;
 import com.vadelma.vault.gateway.documents.BundleFiles;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.gateway.documents.RecoveredKeyMarker;
 import com.vadelma.vault.gateway.documents.ShardMapFile;
-import com.vadelma.vault.gateway.membership.EngineLimits;
 import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.gateway.membership.NodeProbe;
 import com.vadelma.vault.gateway.routing.ShardMap;
@@ -80,7 +81,7 @@ public final class GatewayRecovery {
    */
   public static void recoverGateways(
       List<GatewayConfig> configs, Options options, Listener listener) throws IOException {
-    configs.forEach(config -> new EngineLimits(config).checkRecovery());
+
     try (var resources = new Resources()) {
       List<MemberSeed> seeds = new ArrayList<>();
       for (GatewayConfig config : configs) {
@@ -135,8 +136,10 @@ public final class GatewayRecovery {
       int shardCount = map.countShards();
       BackupLoader loader =
           shard ->
-              BackupRestorer.restoreShard(
-                  shard, config.shardSettings(), keyring, membership, transport);
+              config.shardSettings().engine() == Engine.OBLIVIOUS
+                  ? convertResult(ShardRecovery.recoverShard(shard, keyring, membership, transport))
+                  : BackupRestorer.restoreShard(
+                      shard, config.shardSettings(), keyring, membership, transport);
       List<Integer> shards = selectShards(shardCount, options);
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
@@ -174,6 +177,20 @@ public final class GatewayRecovery {
       }
       return seeds;
     }
+  }
+
+  private static RestoredShard convertResult(ShardRecovery.RecoveredShard recovered) {
+    var directory = recovered.state().directory();
+    var backup = recovered.backup();
+    return new RestoredShard(
+        recovered.state().captureCheckpoint(),
+        backup.lastTerm(),
+        backup.recoveryCount(),
+        directory.getRecordCount(),
+        backup.backupTime(),
+        backup.keyGeneration(),
+        backup.damage(),
+        directory.getOwnership().listChildren());
   }
 
   /**

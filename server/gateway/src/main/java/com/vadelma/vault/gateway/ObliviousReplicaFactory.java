@@ -32,6 +32,7 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
   private final ClusterDocuments documents;
   private final List<Worker> workers = new ArrayList<>();
   private final Scheduler largeRecordThread;
+  private final Scheduler snapshotThread;
 
   /** Adds the threads and connections that all replicas share to {@code resources}. */
   ObliviousReplicaFactory(ReplicaServices services, Resources resources) {
@@ -39,6 +40,7 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
     frontEnd = services.frontEnd();
     documents = frontEnd.getDocuments();
     largeRecordThread = resources.addThread("large-records");
+    snapshotThread = resources.addThread("backup-snapshots");
     int workerCount = Resources.getThreadCount("jobs", MAX_DEFAULT_WORKER_COUNT);
     for (int index = 0; index < workerCount; index++) {
       EventLoop loop = resources.addSocketLoop("jobs" + index);
@@ -71,7 +73,8 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
                 services.cacheMemory(),
                 services.metrics(),
                 services.metrics(),
-                largeRecordThread));
+                largeRecordThread,
+                snapshotThread));
     // The workers outlive the replica, so its jobs must be cancelled before its thread ends.
     resources.add(() -> scheduler.execute(replica::stopLeading));
     return new Replica(replica, scheduler);

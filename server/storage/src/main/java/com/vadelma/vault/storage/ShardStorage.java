@@ -11,6 +11,8 @@ import com.vadelma.vault.storage.arrays.ArrayStore;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import com.vadelma.vault.storage.arrays.ExtentKeys;
 import com.vadelma.vault.storage.arrays.StripedArrayStore;
+import com.vadelma.vault.storage.backup.BackupHost;
+import com.vadelma.vault.storage.backup.BackupWriter;
 import com.vadelma.vault.storage.inventory.Inventory;
 import com.vadelma.vault.storage.inventory.InventoryHost;
 import com.vadelma.vault.storage.nodes.NodeProber;
@@ -19,6 +21,7 @@ import com.vadelma.vault.storage.nodes.ProviderContacts;
 import com.vadelma.vault.storage.nodes.ProviderHealth;
 import com.vadelma.vault.storage.nodes.StorageNode;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,7 @@ public final class ShardStorage {
    * The state of one node.
    *
    * @param rejectsWrites whether it replies, but rejects or loses its puts
-   * @param extentCount the finished arrays and log extents that the directory places on it
+   * @param extentCount the finished arrays, log extents and backup extents on it
    */
   public record NodeReport(
       String name, boolean reachable, boolean lowSpace, boolean rejectsWrites, int extentCount) {}
@@ -57,10 +60,16 @@ public final class ShardStorage {
   private final ProviderHealth health;
   private final NodeProber prober;
   private final ProviderContacts contacts;
+  private final @Nullable BackupWriter backup;
   private final Inventory inventory;
   private int tickCount;
 
+  /** Creates the storage of a directory that has no backup. */
   public ShardStorage(StorageEnvironment environment, Host host) {
+    this(environment, host, null);
+  }
+
+  public ShardStorage(StorageEnvironment environment, Host host, @Nullable BackupHost backupHost) {
     this.host = host;
     metrics = environment.metrics();
     table = new NodeTable(environment, new NodeListener());
@@ -69,7 +78,11 @@ public final class ShardStorage {
     health = new ProviderHealth(table);
     prober = new NodeProber(table);
     contacts = new ProviderContacts(table, host::onProviderReplied);
-    inventory = new Inventory(table, keys, host);
+    backup =
+        backupHost == null
+            ? null
+            : new BackupWriter(table, health, backupHost, this::hasCheckedProviders);
+    inventory = new Inventory(table, keys, host, backup);
   }
 
   /** Returns a store for a job's thread, which sends no listings, probes or deletions. */
@@ -80,6 +93,9 @@ public final class ShardStorage {
   /** Starts the listings and timers. The directory must have applied the epoch's first entry. */
   public void start() {
     table.refreshMembership();
+    if (backup != null) {
+      backup.onEpochBegun();
+    }
     inventory.start();
     health.invalidateSummaries();
     table.schedule(TICK_NANOS, this::runTick);
@@ -104,6 +120,16 @@ public final class ShardStorage {
     prober.sendDueProbes();
     inventory.runTick();
     table.schedule(TICK_NANOS, this::runTick);
+  }
+
+  /** Returns the backup, which the leader starts once it has checked the providers. */
+  public BackupWriter getBackup() {
+    return Objects.requireNonNull(backup, "the storage was created without a backupHost");
+  }
+
+  /** Stops new arrays while released ones cannot be deleted, which bounds the use of space. */
+  private boolean isBackupStalled() {
+    return backup != null && (backup.isProofOverdue() || backup.isBlocked());
   }
 
   public ArrayStore getArrays() {
@@ -131,7 +157,7 @@ public final class ShardStorage {
 
   /** Returns whether {@link #selectStripeLayout} has a layout for each provider. */
   public boolean isWritable() {
-    return health.getUnwritableProviders().isEmpty();
+    return health.getUnwritableProviders().isEmpty() && !isBackupStalled();
   }
 
   /** Returns the providers that reply, but at which no array can be written. */
@@ -153,7 +179,7 @@ public final class ShardStorage {
 
   /** Returns the layout of a new array, or null without a write quorum or a retry budget. */
   public @Nullable Layout selectStripeLayout(int provider) {
-    return health.selectStripeLayout(provider);
+    return isBackupStalled() ? null : health.selectStripeLayout(provider);
   }
 
   /** Like {@link #selectStripeLayout}, for the whole copies of a log extent's closing shares. */
@@ -202,7 +228,7 @@ public final class ShardStorage {
     return (receipt.layout().incompleteColumns() & 1 << column) == 0;
   }
 
-  /** Deletes {@code array}, whose release the caller has proven, unless it is still referenced. */
+  /** Deletes {@code array} once the backup has proven its release, unless it is referenced. */
   public void deleteArray(StoredArray array) {
     inventory.deleteExtent(array.name(), array.layout());
     metrics.countExtentsDeleted(1);
@@ -225,7 +251,8 @@ public final class ShardStorage {
                     node.isReachable(),
                     node.isLowOnSpace(),
                     node.rejectsWrites(),
-                    node.getExtentCount()))
+                    node.getExtentCount()
+                        + (backup == null ? 0 : backup.countExtentsOn(node.getId()))))
         .toList();
   }
 

@@ -28,12 +28,11 @@ class InventoryTest {
     return fixture.listNodes(provider).stream().mapToLong(node -> node.listExtents().size()).sum();
   }
 
-  /** Lets listings, barriers, proofs and deletions happen. */
+  /** Lets listings, barriers and deletions happen. */
   private void runCollection() {
     for (int step = 0; step < 10; step++) {
       fixture.advanceMillis(1000);
       releaseWaiters(fixture.barrierWaiters);
-      releaseWaiters(fixture.proofWaiters);
     }
   }
 
@@ -97,19 +96,17 @@ class InventoryTest {
   }
 
   @Test
-  void orphanIsDeletedOnlyAfterAProofThatFollowsItsListing() {
+  void orphanIsDeletedOnlyAfterABarrierThatFollowsItsListing() {
     StoredArray second = fixture.addArray(0, 64);
     fixture.releaseArray(array);
     fixture.advanceMillis(5000);
     fixture.releaseArray(second);
     fixture.advanceMillis(5000);
-    releaseWaiters(fixture.barrierWaiters);
-    fixture.advanceMillis(5000);
     assertThat(fixture.listRequests(Request.Delete.class)).isEmpty();
 
-    releaseWaiters(fixture.proofWaiters);
+    releaseWaiters(fixture.barrierWaiters);
     fixture.advanceMillis(5000);
-    assertThat(countStoredExtents(0)).as("the proof predates the second release").isEqualTo(6);
+    assertThat(countStoredExtents(0)).as("the barrier predates the second release").isEqualTo(6);
 
     runCollection();
     assertThat(countStoredExtents(0)).isZero();
@@ -119,7 +116,7 @@ class InventoryTest {
   void referenceIsCheckedAgainWhenTheRequestIsSent() {
     fixture.releaseArray(array);
     fixture.advanceMillis(5000);
-    releaseWaiters(fixture.proofWaiters);
+    releaseWaiters(fixture.barrierWaiters);
     fixture.storage.deleteArray(array);
     fixture.referencedCounters.add(array.name().counter());
     runCollection();

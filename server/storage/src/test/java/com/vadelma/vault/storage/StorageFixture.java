@@ -45,7 +45,7 @@ final class StorageFixture implements ShardStorage.Host, StorageMetrics {
   final List<LogExtent> logExtents = new ArrayList<>();
   final Set<Long> referencedCounters = new HashSet<>();
   final List<Runnable> barrierWaiters = new ArrayList<>();
-  final List<Runnable> proofWaiters = new ArrayList<>();
+
   final List<String> badShareNodes = new ArrayList<>();
   final long[] repliedTickets = new long[Membership.PROVIDER_COUNT];
 
@@ -87,7 +87,7 @@ final class StorageFixture implements ShardStorage.Host, StorageMetrics {
   void restartLeader() {
     storage.stop();
     barrierWaiters.clear();
-    proofWaiters.clear();
+
     storage = new ShardStorage(createEnvironment(), this);
     storage.start();
   }
@@ -337,11 +337,6 @@ final class StorageFixture implements ShardStorage.Host, StorageMetrics {
   @Override
   public void awaitBarrier(Runnable action) {
     barrierWaiters.add(action);
-  }
-
-  @Override
-  public void awaitProvenReleases(Runnable action) {
-    proofWaiters.add(action);
   }
 
   @Override

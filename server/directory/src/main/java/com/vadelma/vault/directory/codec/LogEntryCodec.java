@@ -211,6 +211,7 @@ public final class LogEntryCodec {
         output.writeByte(CONFIRM_BACKUP);
         output.writeNumber(confirm.position());
         output.writeNumber(confirm.keyGeneration());
+        output.writeNumber(confirm.fullBackupPosition());
       }
       case Command.SplitCommand split -> writeSplitCommand(output, split);
     }
@@ -301,7 +302,8 @@ public final class LogEntryCodec {
       case CLOSE_LOG -> new Command.CloseLog(input.readName());
       case ABORT_UPLOAD -> new Command.AbortUpload(input.readVersion());
       case START_REFRESH -> new Command.StartRefresh();
-      case CONFIRM_BACKUP -> new Command.ConfirmBackup(input.readNumber(), input.readInt());
+      case CONFIRM_BACKUP ->
+          new Command.ConfirmBackup(input.readNumber(), input.readInt(), input.readNumber());
       case ADVANCE_HANDOVER ->
           new Command.AdvanceHandover(
               new Handover(input.readInt(), new HashClass(input.readInt(), input.readInt())),

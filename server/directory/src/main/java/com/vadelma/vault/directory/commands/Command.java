@@ -113,8 +113,11 @@ public sealed interface Command {
   /**
    * Tells all replicas that the backup at the providers is complete up to {@code position}, and
    * needs no key older than {@code keyGeneration}. It does not change the directory.
+   *
+   * @param fullBackupPosition that of the full backup from which a recovery starts, or 0
    */
-  record ConfirmBackup(long position, int keyGeneration) implements Command {}
+  record ConfirmBackup(long position, int keyGeneration, long fullBackupPosition)
+      implements Command {}
 
   /** A command of a split. */
   sealed interface SplitCommand extends Command {}

@@ -47,6 +47,10 @@ public final class ExtentRegistry {
     countByKeyGeneration.merge(entry.name().keyGeneration(), 1, Integer::sum);
   }
 
+  public void skipCountersBelow(long counter) {
+    nextCounter = Math.max(nextCounter, counter);
+  }
+
   public long getNextCounter() {
     return nextCounter;
   }

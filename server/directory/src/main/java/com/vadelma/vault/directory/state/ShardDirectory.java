@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * snapshot: format version (1) | epoch (8) | next sequence (8) | clock (8) | ownership
- *           | has tables (1) | tables | count of further sections (4), which is zero
+ *           | has tables (1) | tables, or the next extent counter (8)
+ *           | count of further sections (4), which is zero
  * </pre>
  */
 public final class ShardDirectory {
@@ -84,6 +86,8 @@ public final class ShardDirectory {
     directory.hasFormat = input.readBoolean();
     if (directory.hasFormat) {
       directory.tables = Tables.readFrom(input);
+    } else {
+      directory.skipExtentCountersBelow(input.readLong());
     }
     if (input.readInt() != 0) {
       throw new IOException("the checkpoint has unknown sections; upgrade this gateway");
@@ -94,6 +98,7 @@ public final class ShardDirectory {
   /** Returns a snapshot of the present state. Taking it copies nothing per record or slot. */
   public Snapshot createSnapshot() {
     long[] header = {epoch, nextSequence, clockMillis};
+    long nextCounter = getNextExtentCounter();
     Snapshot frozenOwnership = ownership.createSnapshot();
     Snapshot frozenTables = hasFormat ? tables.createSnapshot() : null;
     return output -> {
@@ -105,6 +110,8 @@ public final class ShardDirectory {
       output.writeBoolean(frozenTables != null);
       if (frozenTables != null) {
         frozenTables.writeTo(output);
+      } else {
+        output.writeLong(nextCounter);
       }
       output.writeInt(0);
     };
@@ -120,6 +127,28 @@ public final class ShardDirectory {
     tables.listener = listener;
   }
 
+  /** Sets who gets the counter of each released array or log extent, on every replica. */
+  public void setReleaseListener(LongConsumer listener) {
+    tables.releaseListener = listener;
+  }
+
+  /** Returns whether {@link #applyLogEntry} would apply {@code entry}. */
+  public boolean acceptsLogEntry(long term, LogEntry entry) {
+    return entry.term() == term
+        && (entry.epoch() == epoch ? entry.sequence() == nextSequence : entry.sequence() == 0);
+  }
+
+  /** Has the effect of the log entries without changes that precede {@code entry}, in a replay. */
+  public void skipIdleEntries(LogEntry entry, long clockMillisBefore) {
+    nextSequence = entry.sequence();
+    clockMillis = clockMillisBefore;
+  }
+
+  /** Makes a recovered directory name no extent with a counter below {@code counter}. */
+  public void skipExtentCountersBelow(long counter) {
+    tables.names.skipCountersBelow(counter);
+  }
+
   /**
    * Applies {@code entry}, which the log appended in {@code term}. A new epoch closes all log
    * extents and aborts all uploads.
@@ -130,11 +159,10 @@ public final class ShardDirectory {
    * @throws IllegalStateException if this replica has diverged from the leader, and must halt
    */
   public boolean applyLogEntry(long term, LogEntry entry, Consumer<CommandResult> onResult) {
-    boolean beginsEpoch = entry.sequence() == 0 && entry.epoch() != epoch;
-    boolean continuesEpoch = entry.sequence() == nextSequence && entry.epoch() == epoch;
-    if (entry.term() != term || !(beginsEpoch || continuesEpoch)) {
+    if (!acceptsLogEntry(term, entry)) {
       return false;
     }
+    boolean beginsEpoch = entry.epoch() != epoch;
     nextSequence = entry.sequence() + 1;
     clockMillis += entry.elapsedMillis();
     tables.savedResults.expireResults(clockMillis);
@@ -211,9 +239,11 @@ public final class ShardDirectory {
     if (hasFormat || !isValid) {
       return false;
     }
-    DirectoryListener listener = tables.listener;
+    Tables previous = tables;
     tables = new Tables(create);
-    tables.listener = listener;
+    tables.listener = previous.listener;
+    tables.releaseListener = previous.releaseListener;
+    tables.names.skipCountersBelow(previous.names.getNextCounter());
     hasFormat = true;
     return true;
   }

@@ -24,6 +24,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** The parts of the directory that exist once {@link Command.Create} has fixed its format. */
 final class Tables {
@@ -41,6 +42,7 @@ final class Tables {
   final JobSchedule jobs;
   final SeedStream random = new SeedStream();
   DirectoryListener listener = DirectoryListener.NONE;
+  LongConsumer releaseListener = _ -> {};
 
   Tables(Command.Create creation) {
     this.creation = creation;
@@ -69,6 +71,7 @@ final class Tables {
 
   private void releaseName(ExtentName name) {
     names.releaseName(name);
+    releaseListener.accept(name.counter());
     damage.removeExtent(name.counter());
   }
 

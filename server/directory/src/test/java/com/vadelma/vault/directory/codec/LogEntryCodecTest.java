@@ -69,7 +69,7 @@ class LogEntryCodecTest {
         createFinish(new JobDamage(5, List.of(REFERENCE, REFERENCE), List.of(REFERENCE))),
         new Command.SetDamage(new SlotId(1, 2, 3), DamagedSlot.State.ABANDONED),
         new Command.StartRefresh(),
-        new Command.ConfirmBackup(1L << 40, 2),
+        new Command.ConfirmBackup(1L << 40, 2, 1L << 39),
         new Command.AdvanceHandover(new Handover(4, new HashClass(1, 8)), Handover.State.FROZEN),
         new Command.ActivateShard(),
         new Command.ImportResult(new SavedResult(KEY, Result.Status.REPLACED, Long.MAX_VALUE)),

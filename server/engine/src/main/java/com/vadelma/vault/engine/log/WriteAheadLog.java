@@ -228,6 +228,10 @@ public final class WriteAheadLog {
       if (receipt == null || !barrier.hasContactedProviders(batch.ticket)) {
         return;
       }
+      // Its stores' timeouts then refuse them, whereas proposed ones would have unknown outcomes.
+      if (!storage.getBackup().canAnswerNewStore()) {
+        return;
+      }
       if (storage.isDurable(receipt) && supply.hasDurablePads(batch.extent)) {
         proposeBatch(sentBatches.remove());
       } else {

@@ -8,6 +8,7 @@ import com.vadelma.vault.engine.log.WaitingWrites;
 import com.vadelma.vault.engine.rounds.MissedBlocks;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.storage.backup.DirectoryBackup;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -34,6 +35,7 @@ public final class RecordService {
       Barrier barrier,
       Proposer proposer,
       BlockCache cache,
+      DirectoryBackup backup,
       Executor backgroundExecutor,
       SecureRandom secureRandom) {
     this.context = context;
@@ -41,7 +43,8 @@ public final class RecordService {
     var cryptor = new RecordCryptor(context, backgroundExecutor, secureRandom);
     var absenceVersions = new AbsenceVersions(context.random);
     fetches = new FetchTable(context, barrier, cache, tracker, cryptor, absenceVersions);
-    writes = new WriteProposer(context, barrier, proposer, tracker, fetches, absenceVersions);
+    writes =
+        new WriteProposer(context, barrier, proposer, backup, tracker, fetches, absenceVersions);
     stores = new StoreQueue(context, proposer, cache, tracker, cryptor, writes, absenceVersions);
   }
 

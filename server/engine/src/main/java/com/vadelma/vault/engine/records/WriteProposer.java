@@ -11,12 +11,14 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.WriteEffect;
+import com.vadelma.vault.storage.backup.DirectoryBackup;
 
 /** Decides whether a store or delete may be proposed, and answers it with its applied result. */
 final class WriteProposer {
   private final LeaderContext context;
   private final Barrier barrier;
   private final Proposer proposer;
+  private final DirectoryBackup backup;
   private final OperationTracker tracker;
   private final FetchTable fetches;
   private final AbsenceVersions absenceVersions;
@@ -26,12 +28,14 @@ final class WriteProposer {
       LeaderContext context,
       Barrier barrier,
       Proposer proposer,
+      DirectoryBackup backup,
       OperationTracker tracker,
       FetchTable fetches,
       AbsenceVersions absenceVersions) {
     this.context = context;
     this.barrier = barrier;
     this.proposer = proposer;
+    this.backup = backup;
     this.tracker = tracker;
     this.fetches = fetches;
     this.absenceVersions = absenceVersions;
@@ -40,7 +44,7 @@ final class WriteProposer {
   /** A delete writes nothing, so only the barrier shows that all four providers reply. */
   void addDelete(PendingOperation pending, Operation.Delete delete) {
     pending.trace.enterStage(Stage.PROVIDERS, context.nanoTime());
-    barrier.addWaiter(() -> proposeDelete(pending, delete));
+    barrier.addWaiter(() -> backup.admitDelete(() -> proposeDelete(pending, delete)));
   }
 
   private void proposeDelete(PendingOperation pending, Operation.Delete delete) {
@@ -79,7 +83,16 @@ final class WriteProposer {
       absenceVersions.removeVersion(pending.operation.tag());
       fetches.onRecordChanged(pending.operation.tag());
     }
-    tracker.finishOperation(pending, outcome);
+    pending.trace.enterStage(Stage.BACKUP, context.nanoTime());
+    Runnable answer = () -> tracker.finishOperation(pending, outcome);
+    if (outcome instanceof Outcome.Deleted) {
+      // A recovery must not undo an acknowledged delete.
+      backup.awaitProvenBackup(answer);
+    } else if (outcome instanceof Outcome.Stored) {
+      backup.awaitRecentBackup(answer);
+    } else {
+      answer.run();
+    }
   }
 
   private Outcome createOutcome(Result result) {

@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway.membership;
 
-import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
@@ -16,16 +15,6 @@ public final class EngineLimits {
 
   public EngineLimits(GatewayConfig config) {
     isOblivious = config.shardSettings().engine() == Engine.OBLIVIOUS;
-  }
-
-  /** Without a backup, a recovery would replace the only copies of the directory by nothing. */
-  public void checkRecovery() {
-    if (isOblivious) {
-      throw new ConfigException(
-          "the oblivious engine keeps no backup of the directory at the providers, so nothing can"
-              + " be recovered and nothing was changed; keep the gateways' data directories, and"
-              + " start a majority of each shard's gateways");
-    }
   }
 
   void checkSplit() {

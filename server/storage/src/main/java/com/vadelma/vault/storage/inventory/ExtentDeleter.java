@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** Sends all deletions of a shard, in one batch per node and tick, and repeats the failed ones. */
 final class ExtentDeleter {
@@ -24,6 +25,7 @@ final class ExtentDeleter {
   private final NodeTable table;
   private final ExtentKeys keys;
   private final InventoryHost host;
+  private final LongPredicate isReleaseProven;
   private final Map<Integer, NodeQueue> queuesByNodeId = new LinkedHashMap<>();
 
   private static final class NodeQueue {
@@ -33,13 +35,15 @@ final class ExtentDeleter {
     boolean isBusy;
   }
 
-  ExtentDeleter(NodeTable table, ExtentKeys keys, InventoryHost host) {
+  ExtentDeleter(
+      NodeTable table, ExtentKeys keys, InventoryHost host, LongPredicate isReleaseProven) {
+    this.isReleaseProven = isReleaseProven;
     this.table = table;
     this.keys = keys;
     this.host = host;
   }
 
-  /** Queues an extent whose release is proven. */
+  /** Queues a released extent. It stays queued until its release is proven. */
   void queueDeletion(int nodeId, ExtentId id) {
     Set<ExtentId> extents = queuesByNodeId.computeIfAbsent(nodeId, _ -> new NodeQueue()).extents;
     if (extents.size() < MAX_QUEUED_EXTENTS) {
@@ -64,7 +68,8 @@ final class ExtentDeleter {
         id ->
             id.counter() >= host.getNextExtentCounter()
                 || host.isReferenced(id.epoch(), id.counter()));
-    List<ExtentId> batch = List.copyOf(queue.extents);
+    List<ExtentId> batch =
+        queue.extents.stream().filter(id -> isReleaseProven.test(id.counter())).toList();
     if (batch.isEmpty()) {
       return;
     }

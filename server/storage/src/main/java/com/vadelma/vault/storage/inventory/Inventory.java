@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ public final class Inventory {
 
   /**
    * A log extent has striped pads at three providers, of which one may hide its own and one may be
-   * the provider that is not covered.
+   * the provider that is not covered. A proven backup has markers at two providers.
    */
   private static final int MIN_COVERED_PROVIDERS = 3;
 
@@ -55,6 +56,7 @@ public final class Inventory {
   private final NodeTable table;
   private final ExtentKeys keys;
   private final InventoryHost host;
+  private final @Nullable BackupInspector backup;
   private final ExtentDeleter deleter;
   private final Int2ObjectMap<ListingState> statesByNodeId = new Int2ObjectOpenHashMap<>();
   private boolean isStarted;
@@ -65,15 +67,19 @@ public final class Inventory {
   private static final class ListingState {
     boolean isListing;
     boolean hasFailed;
-    boolean isAwaitingProof;
+    boolean isAwaitingBarrier;
     long lastListingNanos;
   }
 
-  public Inventory(NodeTable table, ExtentKeys keys, InventoryHost host) {
+  /** Without a {@code backup}, each release is final. */
+  public Inventory(
+      NodeTable table, ExtentKeys keys, InventoryHost host, @Nullable BackupInspector backup) {
+    this.backup = backup;
     this.table = table;
     this.keys = keys;
     this.host = host;
-    deleter = new ExtentDeleter(table, keys, host);
+    deleter =
+        new ExtentDeleter(table, keys, host, backup == null ? _ -> true : backup::isReleaseProven);
   }
 
   public void start() {
@@ -136,7 +142,9 @@ public final class Inventory {
     state.isListing = true;
     state.lastListingNanos = table.nanoTime();
     var labels = keys.getLabels(node.getProvider());
-    new ListingCheck(table, host, labels, node, outcome -> handleOutcome(node, outcome)).start();
+    var inspection = backup == null ? null : backup.prepareInspection(node);
+    new ListingCheck(table, host, labels, node, inspection, outcome -> handleOutcome(node, outcome))
+        .start();
   }
 
   private void handleOutcome(StorageNode node, ListingCheck.Outcome outcome) {
@@ -173,17 +181,17 @@ public final class Inventory {
 
   private void collectOrphans(StorageNode node, List<ExtentId> orphans) {
     ListingState state = getState(node);
-    if (!orphans.isEmpty() && !state.isAwaitingProof) {
-      state.isAwaitingProof = true;
-      host.awaitProvenReleases(
+    if (!orphans.isEmpty() && !state.isAwaitingBarrier) {
+      state.isAwaitingBarrier = true;
+      host.awaitBarrier(
           () -> {
-            state.isAwaitingProof = false;
+            state.isAwaitingBarrier = false;
             orphans.forEach(id -> deleter.queueDeletion(node.getId(), id));
           });
     }
   }
 
-  /** Deletes one provider's part of an extent whose release is proven. */
+  /** Deletes one provider's part of a released extent, once the release is proven. */
   public void deleteExtent(ExtentName name, Layout layout) {
     var id = new ExtentId(name.epoch(), name.counter());
     layout.nodeIds().forEach(nodeId -> deleter.queueDeletion(nodeId, id));
@@ -213,7 +221,11 @@ public final class Inventory {
             .filter(node -> !node.isVerified() && !(ignoresSilentNodes && getState(node).hasFailed))
             .map(StorageNode::getMember)
             .collect(Collectors.toSet());
-    int width = Placement.computeWidth(table.getMembership().listActiveNodes(provider));
+    // A newer backup is in whole copies, whose quorum is smaller than a stripe's.
+    int width =
+        backup != null && host.mayHaveRestarted()
+            ? 1
+            : Placement.computeWidth(table.getMembership().listActiveNodes(provider));
     return nodes.stream().anyMatch(StorageNode::isVerified)
         && PeerGroup.listCompleteGroups(nodes.stream().map(StorageNode::getMember).toList())
             .stream()

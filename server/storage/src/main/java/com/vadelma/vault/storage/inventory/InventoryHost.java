@@ -11,14 +11,6 @@ public interface InventoryHost {
   void awaitBarrier(Runnable action);
 
   /**
-   * Like {@link #awaitBarrier}, and also waits until the backup of all releases before this call is
-   * proven. The default suits a shard without a backup.
-   */
-  default void awaitProvenReleases(Runnable action) {
-    awaitBarrier(action);
-  }
-
-  /**
    * Returns whether a majority of the shard's members may have restarted since a leader last
    * served. A restored disk equals a crashed one, so only then can the directory be outdated.
    */

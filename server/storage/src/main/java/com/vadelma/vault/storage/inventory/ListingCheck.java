@@ -52,6 +52,7 @@ final class ListingCheck {
   private final InventoryHost host;
   private final ArrayLabels labels;
   private final StorageNode node;
+  private final BackupInspector.@Nullable Inspection backupInspection;
   private final Consumer<Outcome> onComplete;
 
   /** Taken before the request, because a listing may overtake the puts of a later array. */
@@ -62,7 +63,9 @@ final class ListingCheck {
       InventoryHost host,
       ArrayLabels labels,
       StorageNode node,
+      BackupInspector.@Nullable Inspection backupInspection,
       Consumer<Outcome> onComplete) {
+    this.backupInspection = backupInspection;
     this.table = table;
     this.host = host;
     this.labels = labels;
@@ -116,11 +119,29 @@ final class ListingCheck {
     }
     var outcome =
         new Consistent(listing.state().incarnation(), findLackedArrays(itemCounts), orphans);
+    Runnable checkBackup = () -> inspectBackup(summaries, ids, outcome);
     if (unknown == null) {
-      onComplete.accept(outcome);
+      checkBackup.run();
     } else {
-      requestProof(unknown.extent(), outcome);
+      requestProof(unknown.extent(), checkBackup);
     }
+  }
+
+  private void inspectBackup(List<ExtentSummary> summaries, long[] ids, Consistent outcome) {
+    if (backupInspection == null) {
+      onComplete.accept(outcome);
+      return;
+    }
+    backupInspection.inspectListing(
+        summaries,
+        ids,
+        verdict ->
+            onComplete.accept(
+                switch (verdict) {
+                  case CONSISTENT -> outcome;
+                  case NEWER -> new Newer();
+                  case UNANSWERED -> new Failed();
+                }));
   }
 
   private LongSet findLackedArrays(Map<ExtentId, Integer> itemCounts) {
@@ -136,7 +157,7 @@ final class ListingCheck {
     return lackedCounters;
   }
 
-  private void requestProof(Label extent, Consistent outcomeIfInvented) {
+  private void requestProof(Label extent, Runnable onInvented) {
     table.sendRequest(
         node,
         new Request.ListLabels(extent),
@@ -145,7 +166,11 @@ final class ListingCheck {
           if (response instanceof Response.Labels items) {
             boolean isProven =
                 !items.labels().isEmpty() && isItemOf(items.labels().getFirst(), extent);
-            onComplete.accept(isProven ? new Newer() : outcomeIfInvented);
+            if (isProven) {
+              onComplete.accept(new Newer());
+            } else {
+              onInvented.run();
+            }
           } else {
             onComplete.accept(new Failed());
           }

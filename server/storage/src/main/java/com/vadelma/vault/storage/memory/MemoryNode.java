@@ -164,7 +164,7 @@ public final class MemoryNode {
     }
   }
 
-  private void deleteExtent(Label name) {
+  public void deleteExtent(Label name) {
     StoredExtent extent = extents.remove(name);
     for (Label label : extent == null ? List.<Label>of() : extent.labels) {
       byte[] item = items.remove(label);

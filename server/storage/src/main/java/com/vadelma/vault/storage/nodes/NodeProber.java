@@ -211,6 +211,7 @@ public final class NodeProber {
       return;
     }
     node.areWritesSuspended = true;
+    node.suspensionNanos = table.nanoTime();
     table.reportHealthChange();
     if (node.isReachable) {
       LOG.warn(

@@ -51,6 +51,12 @@ public final class ProviderHealth {
     return budgets.get(provider).isSuspended() ? null : placements.get(provider).selectCopyLayout();
   }
 
+  /** Ignores the retry budget, since no failed array can be deleted without the backup. */
+  public @Nullable Layout selectBackupLayout(int provider) {
+    updateSummaries();
+    return placements.get(provider).selectCopyLayout();
+  }
+
   public List<Integer> getUnreachableProviders() {
     updateSummaries();
     return unreachableProviders;

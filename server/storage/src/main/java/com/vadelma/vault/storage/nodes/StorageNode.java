@@ -26,6 +26,7 @@ public final class StorageNode {
   boolean isReachable = true;
   boolean isVerified;
   boolean areWritesSuspended;
+  long suspensionNanos;
 
   /** What the node reported with its latest reply; null before the first. */
   Response.@Nullable NodeState state;
@@ -125,6 +126,13 @@ public final class StorageNode {
 
   public boolean acceptsWrites() {
     return isReachable && !areWritesSuspended;
+  }
+
+  /** Returns for how long the node has been unreachable or unwritable; 0 if it takes writes. */
+  public long getUnavailableNanos(long nowNanos) {
+    return Math.max(
+        isReachable ? 0 : nowNanos - lastReplyNanos,
+        areWritesSuspended ? nowNanos - suspensionNanos : 0);
   }
 
   /** Returns whether the node replies, but rejects or loses its puts. */

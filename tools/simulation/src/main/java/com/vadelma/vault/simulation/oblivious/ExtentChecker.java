@@ -75,9 +75,10 @@ final class ExtentChecker implements SimulatedNetwork.Listener {
     }
   }
 
-  /** Write probes and the backup have other owners. */
+  /** Write probes have other owners. */
   private boolean holdsSlots(StorageMember node, Request.Put put) {
-    return put.owner() == getLabels(node.provider()).getOwner();
+    return put.owner() == getLabels(node.provider()).getOwner()
+        && put.stream() != Request.Put.Stream.BACKUP;
   }
 
   private void checkPut(int provider, Request.Put put) {

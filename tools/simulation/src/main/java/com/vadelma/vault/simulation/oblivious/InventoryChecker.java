@@ -41,7 +41,8 @@ final class InventoryChecker {
     for (SimulatedStorageNode node : nodes) {
       for (ExtentChecker.DecodedLabel extent : listItemCounts(node.getMember()).keySet()) {
         Invariant.NO_LEFTOVER_EXTENTS.check(
-            directory.isReferenced(extent.epoch(), extent.counter()),
+            extent.index() == ArrayLabels.BACKUP_INDEX
+                || directory.isReferenced(extent.epoch(), extent.counter()),
             () -> node.getName() + " holds the released " + extent);
       }
     }

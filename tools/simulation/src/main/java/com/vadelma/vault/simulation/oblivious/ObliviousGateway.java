@@ -84,6 +84,7 @@ final class ObliviousGateway implements SimulatedReplica {
                 new CacheMemory(0),
                 new ShardMetrics() {},
                 StorageMetrics.NONE,
+                new DelayedScheduler(process, cluster.random, MAX_ENCRYPTION_DELAY_NANOS),
                 new DelayedScheduler(process, cluster.random, MAX_ENCRYPTION_DELAY_NANOS)));
     var stateMachine = new DecoratedStateMachine(shard, cluster.decorator);
     return new Incarnation(process, shard, cluster.log.addMember(name, process, stateMachine));
