@@ -32,6 +32,9 @@ final class ReplayTest {
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Dslf4j.provider=org.slf4j.helpers.NOP_FallbackServiceProvider",
+                "-Xmx10g",
+                "-XX:MaxNewSize=1g",
+                "-XX:GCTimeRatio=4",
                 "-cp",
                 System.getProperty("java.class.path"),
                 ReplayTest.class.getName(),
