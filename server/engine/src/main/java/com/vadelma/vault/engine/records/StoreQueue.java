@@ -270,6 +270,8 @@ final class StoreQueue implements WaitingWrites {
         }
         if (proposedWrites.get(index) instanceof LoggedWrite.Store) {
           largeBytes -= pending.isFinished() ? 0 : countLargeBytes(pending);
+          // The answer may still time out while it waits for the backup.
+          pending.onAbandoned = null;
           writes.answerWrite(pending, result);
         }
       }
