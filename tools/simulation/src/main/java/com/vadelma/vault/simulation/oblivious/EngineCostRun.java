@@ -109,6 +109,7 @@ final class EngineCostRun {
                 CacheMemory.createGrowing(0, Long.MAX_VALUE),
                 meter,
                 StorageMetrics.NONE,
+                scheduler,
                 scheduler));
   }
 
