@@ -9,6 +9,8 @@ import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Permutations;
 import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.engine.damage.DamageTracker;
+import com.vadelma.vault.engine.failover.CacheReplicator;
+import com.vadelma.vault.engine.failover.CopyMark;
 import com.vadelma.vault.engine.failover.Refill;
 import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.engine.jobs.JobScheduler;
@@ -31,6 +33,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
 
   private final LeaderContext context;
   private final ShardStorage storage;
+  private final CacheReplicator replicator;
   private final BlockCache cache;
   private final Permutations permutations;
   private final DamageTracker damage;
@@ -48,11 +51,12 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
       Proposer proposer,
       ShardStorage storage,
       JobRunner jobRunner,
-      BlockCache cache,
+      CacheReplicator replicator,
       RecordService records) {
     this.context = context;
     this.storage = storage;
-    this.cache = cache;
+    this.replicator = replicator;
+    cache = replicator.getCache();
     permutations = new Permutations(context);
     damage = new DamageTracker(context, proposer, storage.getArrays(), cache);
     jobs = new JobScheduler(context, proposer, storage, jobRunner, damage, this);
@@ -68,11 +72,17 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
   void start() {
     context.directory.setListener(this);
     damage.start();
-    refill.start();
+    refill.start(replicator.adoptCopy(this::getCopyMark));
+  }
+
+  private CopyMark getCopyMark() {
+    return refill.isComplete()
+        ? new CopyMark(rounds.getCompletedStep(), context.directory.getLogEndOffset())
+        : CopyMark.NONE;
   }
 
   void stop() {
-    context.directory.setListener(DirectoryListener.NONE);
+
     jobs.stop();
   }
 

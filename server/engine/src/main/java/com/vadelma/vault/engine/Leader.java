@@ -16,6 +16,7 @@ import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.Barrier;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.engine.records.OperationTracker;
 import com.vadelma.vault.engine.records.RecordService;
 import com.vadelma.vault.shard.api.Operation;
@@ -33,7 +34,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one shard for one epoch. All its state is in memory and is discarded when it stops.
+ * Serves one shard for one epoch. All its state is in memory, and all but the cache is discarded
+ * when it stops.
  *
  * <pre>
  * BEGINNING -> CHECKING  the epoch's first log entry is applied, and with it all earlier ones
@@ -45,6 +47,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
   private static final long TIMEOUT_CHECK_NANOS = MILLISECONDS.toNanos(50);
+
+  /**
+   * An operation that is not proposed this long into a transfer starts again at the next leader.
+   */
+  private static final long TRANSFER_GRACE_NANOS = MILLISECONDS.toNanos(40);
+
   private static final int MAX_PENDING_OPERATIONS = 32_768;
 
   /** Leaves the directory room for all stores that have been admitted. */
@@ -61,7 +69,8 @@ final class Leader {
   private final ShardDirectory directory;
   private final LeaderContext context;
   private final Barrier barrier = new Barrier();
-  private final BlockCache cache = new BlockCache();
+  private final CacheReplicator replicator;
+  private final BlockCache cache;
   private final Proposer proposer;
   private final ShardStorage storage;
   private final BackupTail tail;
@@ -72,11 +81,13 @@ final class Leader {
   private @Nullable DataPath dataPath;
   private Phase phase = Phase.BEGINNING;
   private boolean hasProposedFormat;
+  private long finishedTransferCount;
 
   /** {@code onFailure} must stop this leader, and may start another in the same term. */
   Leader(
       EngineEnvironment environment,
       BackedUpState state,
+      CacheReplicator replicator,
       ReplicatedLog log,
       long term,
       Runnable onFailure) {
@@ -84,6 +95,8 @@ final class Leader {
     this.log = log;
     directory = state.directory();
     tail = state.tail();
+    this.replicator = replicator;
+    cache = replicator.getCache();
     context =
         new LeaderContext(
             environment.shard(),
@@ -129,6 +142,7 @@ final class Leader {
   }
 
   void start() {
+    replicator.startLeading();
     environment.cacheMemory().addLeader();
     context.setPoller(this::startPendingWork);
     context.schedulePeriodically(TIMEOUT_CHECK_NANOS, this::runPeriodicChecks);
@@ -141,8 +155,25 @@ final class Leader {
     if (dataPath != null) {
       dataPath.stop();
     }
+    replicator.stopLeading();
     environment.cacheMemory().removeLeader();
     tracker.abandonAll(RefusalCause.NOT_LEADER);
+  }
+
+  /** Keeps slow operations, such as large records, from delaying all that wait for a transfer. */
+  void prepareTransfer() {
+    long expectedCount = finishedTransferCount;
+    context.schedule(
+        TRANSFER_GRACE_NANOS,
+        () -> {
+          if (finishedTransferCount == expectedCount) {
+            tracker.abandonUnproposed(RefusalCause.NOT_LEADER);
+          }
+        });
+  }
+
+  void finishTransfer() {
+    finishedTransferCount++;
   }
 
   /** Delivers the result of this leader's oldest unapplied command. */
@@ -211,7 +242,8 @@ final class Leader {
     backup.start();
     resizeCache();
     dataPath =
-        new DataPath(context, barrier, proposer, storage, environment.jobRunner(), cache, records);
+        new DataPath(
+            context, barrier, proposer, storage, environment.jobRunner(), replicator, records);
     dataPath.start();
   }
 

@@ -10,6 +10,7 @@ import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.backup.BackedUpState;
+import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
@@ -34,6 +35,7 @@ public final class ObliviousShard implements Shard {
   private static final int MAX_DRAINED_SUBMISSIONS = 256;
 
   private final EngineEnvironment environment;
+  private final CacheReplicator replicator;
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private BackedUpState state = BackedUpState.createEmpty();
@@ -48,6 +50,7 @@ public final class ObliviousShard implements Shard {
 
   public ObliviousShard(EngineEnvironment environment) {
     this.environment = environment;
+    replicator = new CacheReplicator(environment.scheduler(), directory);
   }
 
   /** Returns the applied state, for checkers. Use it only on the shard thread. */
@@ -163,6 +166,7 @@ public final class ObliviousShard implements Shard {
     Leader current = leader;
     if (current != null && entry.epoch() == current.getEpoch()) {
       if (directory.applyLogEntry(term, entry, current::onCommandApplied)) {
+        replicator.onLogEntryApplied(entry);
         current.onLogEntryApplied();
       } else {
         restartLeader.run();
@@ -173,14 +177,37 @@ public final class ObliviousShard implements Shard {
     if (current != null && current.hasBegun() && entry.sequence() == 0) {
       restartLeader.run();
     }
-    directory.applyLogEntry(term, entry, _ -> {});
+    if (directory.applyLogEntry(term, entry, _ -> {})) {
+      replicator.onLogEntryApplied(entry);
+    }
+  }
+
+  @Override
+  public CacheReplicator getWarmState() {
+    return replicator;
+  }
+
+  /** The caller waits for the running operations, and then flushes the successor's stream. */
+  @Override
+  public CompletableFuture<?> prepareTransfer() {
+    if (leader != null) {
+      leader.prepareTransfer();
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
+  public void finishTransfer() {
+    if (leader != null) {
+      leader.finishTransfer();
+    }
   }
 
   @Override
   public void startLeading(ReplicatedLog log, long term) {
     stopLeading();
     restartLeader = () -> scheduleRestart(log, term);
-    leader = new Leader(environment, state, log, term, restartLeader);
+    leader = new Leader(environment, state, replicator, log, term, restartLeader);
     leader.start();
   }
 
@@ -221,6 +248,7 @@ public final class ObliviousShard implements Shard {
       stopLeading();
       state = restored;
       directory = restored.directory();
+      replicator.replaceDirectory(directory);
     };
   }
 }

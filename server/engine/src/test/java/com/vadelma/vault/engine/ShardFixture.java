@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -62,6 +63,7 @@ final class ShardFixture {
   ObliviousShard shard;
   Consumer<Command> proposalListener = _ -> {};
   IntConsumer entrySizeListener = _ -> {};
+  BiConsumer<Long, byte[]> commitListener = (_, _) -> {};
   boolean commitsEntries = true;
   long commitNanos = COMMIT_NANOS;
   long startTerm = -1;
@@ -145,13 +147,23 @@ final class ShardFixture {
   }
 
   void restoreCheckpoint(byte[] checkpoint) {
-    shard.stopLeading();
-    shard = new ObliviousShard(environment);
+    changeLeader(createReplica(checkpoint));
+  }
+
+  ObliviousShard createReplica(byte[] checkpoint) {
+    var replica = new ObliviousShard(environment);
     try {
-      shard.readCheckpoint(new ByteArrayInputStream(checkpoint)).run();
+      replica.readCheckpoint(new ByteArrayInputStream(checkpoint)).run();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return replica;
+  }
+
+  /** Starts a new term on {@code replica}, which may be the present one. */
+  void changeLeader(ObliviousShard replica) {
+    shard.stopLeading();
+    shard = replica;
     startLeading();
   }
 
@@ -287,6 +299,7 @@ final class ShardFixture {
           () -> {
             if (entryTerm == term && commitsEntries) {
               shard.applyLogEntry(entryTerm, entry);
+              commitListener.accept(entryTerm, entry);
             }
           });
     }

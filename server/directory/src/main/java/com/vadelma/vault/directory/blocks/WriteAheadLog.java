@@ -44,6 +44,10 @@ public final class WriteAheadLog {
     return minRetainedOffset;
   }
 
+  public long getEndOffset() {
+    return endOffset;
+  }
+
   public long getStoredSlotCount() {
     return storedSlotCount;
   }

@@ -424,6 +424,11 @@ public final class ShardDirectory {
     return tables.jobs.getStepHeadroom();
   }
 
+  /** Returns the bytes of all cells that have ever been logged. */
+  public long getLogEndOffset() {
+    return tables.log.getEndOffset();
+  }
+
   /** Returns the cells from the oldest dirty block to the log's end, or 0 without one. */
   public long getOldestDirtyAgeCells() {
     return tables.log.getOldestDirtyAgeCells();

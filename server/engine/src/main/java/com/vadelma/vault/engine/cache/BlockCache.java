@@ -6,13 +6,16 @@ import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.cache.CachedBlock.State;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blocks that a leader holds, within one budget. Its contents follow from the requests and the
+ * The blocks that a replica holds, within one budget. Its contents follow from the requests and the
  * window, and never from buckets.
  *
  * <p>A block is pinned while it is dirty or its step is in the window, so that no miss finds its
@@ -29,10 +32,15 @@ public final class BlockCache {
   /** A cache that has lost much memory evicts this many blocks per call until it fits. */
   private static final int MAX_EVICTIONS_PER_CALL = 2048;
 
-  private final LinearHashTable<CachedBlock> blocks = new LinearHashTable<>();
+  private LinearHashTable<CachedBlock> blocks = new LinearHashTable<>();
 
-  /** The sentinel of the circular list of unpinned blocks. The block after it is the oldest. */
-  private final CachedBlock listHead = new CachedBlock(-1, 0);
+  // Each state has a circular list with a sentinel. The block after the sentinel is the oldest.
+  private final CachedBlock awaitedHead = new CachedBlock(-1, 0);
+  private final CachedBlock pinnedHead = new CachedBlock(-1, 0);
+  private final CachedBlock unpinnedHead = new CachedBlock(-1, 0);
+
+  /** An element of the pinned list. The successor has not been sent the blocks after it. */
+  private final CachedBlock streamCursor = new CachedBlock(-1, 0);
 
   /** The cached blocks that lack each damaged slot. */
   private final Map<SlotId, List<CachedBlock>> incompleteBlocksBySlot = new HashMap<>();
@@ -42,6 +50,10 @@ public final class BlockCache {
   private long unpinnedBytes;
   private int pinnedCount;
 
+  public BlockCache() {
+    linkBlock(streamCursor, pinnedHead);
+  }
+
   /** Returns about the memory that all blocks of the shard would take. */
   public static long weighShard(ShardDirectory directory) {
     return Math.max(directory.getLiveBytes(), (long) MIN_WEIGHT * directory.getBlockCount());
@@ -49,7 +61,7 @@ public final class BlockCache {
 
   public void setCapacityBytes(long byteCount) {
     capacityBytes = Math.max(byteCount, MIN_CAPACITY_BYTES);
-    evictBlocks();
+    evictBlocks(capacityBytes);
   }
 
   public long getCapacityBytes() {
@@ -74,8 +86,7 @@ public final class BlockCache {
   public void markUsed(CachedBlock cached) {
     cached.isReused = true;
     if (cached.state == State.UNPINNED) {
-      unlinkBlock(cached);
-      linkBlock(cached, listHead.older);
+      moveBlock(cached, unpinnedHead.older);
     }
   }
 
@@ -85,9 +96,10 @@ public final class BlockCache {
     if (cached == null) {
       cached = new CachedBlock(block, Math.max(MIN_WEIGHT, byteCount));
       blocks.addNode(cached);
+      linkBlock(cached, awaitedHead.older);
       pinnedBytes += cached.weight;
       pinnedCount++;
-      evictBlocks();
+      evictBlocks(capacityBytes);
     } else if (cached.state != State.AWAITED) {
       throw new IllegalStateException("a block in state " + cached.state + " cannot be awaited");
     }
@@ -104,6 +116,7 @@ public final class BlockCache {
   private void supplyValue(CachedBlock cached, byte[] value) {
     cached.state = State.PINNED;
     cached.value = value;
+    moveBlock(cached, pinnedHead.older);
     CachedBlock.Reader reader = cached.reader;
     if (reader != null) {
       cached.reader = null;
@@ -111,15 +124,30 @@ public final class BlockCache {
     }
   }
 
-  /** Like {@link #pinBlock}, for a value that was computed with zeros for {@code missingSlots}. */
+  /**
+   * Pins {@code block} with a value that was computed with zeros for {@code missingSlots}. A refill
+   * or a stream may supply a block that is cached already.
+   */
   public void restoreBlock(int block, byte[] value, List<MissingSlotReference> missingSlots) {
-    CachedBlock cached = awaitBlock(block, value.length);
+    CachedBlock cached = blocks.findFirst(block);
+    if (cached != null && cached.state == State.PINNED && cached.missingSlots.isEmpty()) {
+      return;
+    }
+    if (cached == null || cached.state != State.AWAITED) {
+      removeBlock(block);
+      cached = awaitBlock(block, value.length);
+    }
     setMissingSlots(cached, missingSlots);
     supplyValue(cached, value);
   }
 
   public boolean hasIncompleteBlocks() {
     return !incompleteBlocksBySlot.isEmpty();
+  }
+
+  /** Returns the slots that some cached block lacks, in no fixed order. */
+  public Set<SlotId> getMissingSlots() {
+    return Collections.unmodifiableSet(incompleteBlocksBySlot.keySet());
   }
 
   /** Returns a copy of the list of the blocks that lack {@code slot}. */
@@ -132,6 +160,9 @@ public final class BlockCache {
       CachedBlock cached, byte[] value, List<MissingSlotReference> missingSlots) {
     cached.value = value;
     setMissingSlots(cached, missingSlots);
+    if (cached.state == State.PINNED) {
+      moveBlock(cached, pinnedHead.older);
+    }
   }
 
   private void setMissingSlots(CachedBlock cached, List<MissingSlotReference> missingSlots) {
@@ -165,7 +196,7 @@ public final class BlockCache {
       pinnedBytes -= cached.weight;
       pinnedCount--;
       unpinnedBytes += cached.weight;
-      linkBlock(cached, cached.isReused ? listHead.older : listHead);
+      moveBlock(cached, cached.isReused ? unpinnedHead.older : unpinnedHead);
     }
   }
 
@@ -177,8 +208,8 @@ public final class BlockCache {
   }
 
   private void removeBlock(CachedBlock cached) {
+    unlinkBlock(cached);
     if (cached.state == State.UNPINNED) {
-      unlinkBlock(cached);
       unpinnedBytes -= cached.weight;
     } else {
       pinnedBytes -= cached.weight;
@@ -188,13 +219,65 @@ public final class BlockCache {
     blocks.removeNode(cached);
   }
 
-  private void evictBlocks() {
+  /** Removes the blocks that a stopped leader was reading. */
+  public void removeAwaitedBlocks() {
+    while (!awaitedHead.newer.equals(awaitedHead)) {
+      removeBlock(awaitedHead.newer);
+    }
+  }
+
+  /** Removes all blocks in constant time. */
+  public void clear() {
+    blocks = new LinearHashTable<>();
+    incompleteBlocksBySlot.clear();
+    for (CachedBlock head : List.of(awaitedHead, pinnedHead, unpinnedHead)) {
+      head.older = head;
+      head.newer = head;
+    }
+    linkBlock(streamCursor, pinnedHead);
+    pinnedBytes = 0;
+    unpinnedBytes = 0;
+    pinnedCount = 0;
+  }
+
+  /** Makes {@link #takeUnsentBlocks} start again with the oldest pinned block. */
+  public void markAllUnsent() {
+    moveBlock(streamCursor, pinnedHead);
+  }
+
+  /**
+   * Visits up to {@code maxCount} pinned blocks that are new or corrected since their last visit,
+   * and returns whether more remain. {@code visitor} must not change the cache.
+   */
+  public boolean takeUnsentBlocks(int maxCount, Consumer<CachedBlock> visitor) {
+    CachedBlock last = streamCursor;
+    for (int count = 0; count < maxCount && !last.newer.equals(pinnedHead); count++) {
+      last = last.newer;
+      visitor.accept(last);
+    }
+    moveBlock(streamCursor, last);
+    return !streamCursor.newer.equals(pinnedHead);
+  }
+
+  /** Evicts a bounded number of unpinned blocks, for which a follower has no use. */
+  public void evictUnpinnedBlocks() {
+    evictBlocks(0);
+  }
+
+  private void evictBlocks(long maxBytes) {
     for (int count = 0;
         count < MAX_EVICTIONS_PER_CALL
             && unpinnedBytes > 0
-            && pinnedBytes + unpinnedBytes > capacityBytes;
+            && pinnedBytes + unpinnedBytes > maxBytes;
         count++) {
-      removeBlock(listHead.newer);
+      removeBlock(unpinnedHead.newer);
+    }
+  }
+
+  private static void moveBlock(CachedBlock cached, CachedBlock older) {
+    if (!cached.equals(older)) {
+      unlinkBlock(cached);
+      linkBlock(cached, older);
     }
   }
 

@@ -26,6 +26,7 @@ public final class CachedBlock extends LinearHashTable.Node<CachedBlock> {
     void acceptBlock(int index, byte[] value);
   }
 
+  final int block;
   final int weight;
   State state = State.AWAITED;
   byte @Nullable [] value;
@@ -36,12 +37,19 @@ public final class CachedBlock extends LinearHashTable.Node<CachedBlock> {
 
   @Nullable Reader reader;
   int readerIndex;
+
+  // The neighbors in the circular list of its state.
   CachedBlock older = this;
   CachedBlock newer = this;
 
   CachedBlock(int block, int weight) {
     super(block);
+    this.block = block;
     this.weight = weight;
+  }
+
+  public int getBlock() {
+    return block;
   }
 
   /** Returns the bytes, which nobody may change, or null while they are awaited. */

@@ -28,13 +28,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Restores the pinned blocks of a new leader, newest first. It reads every slot of every round in
- * the window and all retained log extents whole, so providers see only what they have seen before.
- * Requests go on meanwhile, and only jobs wait.
+ * Restores the pinned blocks that a new leader's cache lacks, newest first. After the cache's mark,
+ * it reads every slot of every round in the window and each retained log extent whole, so providers
+ * see only what they have seen before. Requests go on meanwhile, and only jobs wait.
  */
 public final class Refill {
+  private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
   private static final int CHUNK_STEPS = 4096;
 
   /** Of chunks, and of log extents. Two keep the link busy while one is being opened. */
@@ -46,11 +49,10 @@ public final class Refill {
   private final DamageTracker damage;
   private final StepReader reader;
   private final PadExpander expander = new PadExpander();
-  private final ArrayDeque<TakenRound> rounds;
-  private final ArrayDeque<RetainedLog> logs;
+  private final ArrayDeque<TakenRound> rounds = new ArrayDeque<>();
+  private final ArrayDeque<RetainedLog> logs = new ArrayDeque<>();
   private int runningCount = 2 * CONCURRENT_READS;
 
-  /** Must precede this leader's first round and batch. */
   public Refill(
       LeaderContext context,
       ArrayStore arrays,
@@ -62,11 +64,21 @@ public final class Refill {
     this.permutations = permutations;
     this.damage = damage;
     this.reader = reader;
-    rounds = new ArrayDeque<>(context.directory.listWindowRounds());
-    logs = new ArrayDeque<>(context.directory.listRetainedLogs());
   }
 
-  public void start() {
+  /** Must precede this leader's first round and batch. */
+  public void start(CopyMark mark) {
+    context.directory.listWindowRounds().stream()
+        .filter(round -> round.getFirstStep() >= mark.step())
+        .forEach(rounds::add);
+    context.directory.listRetainedLogs().stream()
+        .filter(log -> log.startOffset() + countBytes(log) > mark.logOffset())
+        .forEach(logs::add);
+    LOG.info(
+        "shard {}: the new leader reads {} rounds and {} log extents again",
+        context.shard,
+        rounds.size(),
+        logs.size());
     for (int count = 0; count < CONCURRENT_READS; count++) {
       readNextLog();
       readNextChunk();
@@ -75,6 +87,10 @@ public final class Refill {
 
   public boolean isComplete() {
     return runningCount == 0;
+  }
+
+  private static int countBytes(RetainedLog log) {
+    return Arrays.stream(log.batchCellCounts()).sum() * SHARE_BYTES;
   }
 
   private void readNextChunk() {
@@ -106,7 +122,7 @@ public final class Refill {
 
     LogRead(RetainedLog log) {
       this.log = log;
-      cells = new byte[Arrays.stream(log.batchCellCounts()).sum() * SHARE_BYTES];
+      cells = new byte[countBytes(log)];
     }
 
     void start() {
