@@ -61,15 +61,13 @@ class WarmSuccessorTest {
     return successor.follower.getWarmState().getCache();
   }
 
-  /** Returns the slots and log batches that {@code changeLeader} makes the new leader read. */
+  /** Returns the slots, log pads included, that {@code changeLeader} makes the new leader read. */
   private int countRefillReads(Runnable changeLeader) {
     int[] readCount = {0};
     fixture.providers.setRequestListener(
         (_, request) -> {
           if (request instanceof Request.GetSlots get) {
             readCount[0] += get.countSelectedBytes() / get.slotBytes();
-          } else if (request instanceof Request.Get get) {
-            readCount[0] += get.labels().size();
           }
         });
     changeLeader.run();
