@@ -41,6 +41,23 @@ An export's time ranks below `meta.lastUpdated`, and a backup's time is never co
 The first guess was to look up each listed URL's file name. SMART Fetch always renames the files, and SMART's bulk data client can. So names are used where they match,
 and the counts of each resource type otherwise. Lines are counted during the import, so an incomplete export is stored and reported, not refused.
 
+## A second reading
+
+A model that wrote none of this tried other inputs of the same kinds. Each of these lost, replaced or revived a record with exit code 0.
+
+| Input | Change |
+| --- | --- |
+| A `POST` with the local id 1, and a later file with another `Patient/1` or its deletion | `CreateIndex` makes the later line bad, unless the identifier or content is equal. Across imports nothing records that an id was local. |
+| `PUT Patient?identifier=7` with an older `meta`; a create or a SUBSETTED resource after a deletion | These take part in the comparison of versions. An older one is bad and not skipped, since its id may belong to another person. |
+| `delta.ndjson` beside `full.ndjson`, `Patient (1).ndjson` beside `Patient.ndjson`, names of months | Variants of one name have no order. Refusing all names without a number was rejected: the released manual orders files by path, and Synthea's collections repeat organizations. The list of words is English. |
+| `--bundles keep` with a SUBSETTED resource or a marker | The option alone no longer lets it replace a record. |
+| A gzip stream of 0.4.0 with a stored marker, which deleted the record | The JDK's gzip header suggests an export, but Go writes the same. Such a marker is stored only where no record is, with a message. |
+| A manifest with a nested key `resourceType`, which was skipped unchecked | `transactionTime` identifies it. |
+
+The version table gave exit code 1 for 60 million ids on a machine below 32 GiB, with the JVM's default heap limit of a quarter. The launcher now allows 55%. With that limit for 15.2 GiB of memory, the table alone took 60 million ids in 3.1 GB and 55 s; no import of that size was run.
+
+Still open: an identifier that a record has under another id is not found, because the vault has no search.
+
 ## Cost
 
 Three cores of a machine with a load average over 100, so only alternating runs can be compared. The figures are the CPU time of `import`.

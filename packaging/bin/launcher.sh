@@ -79,6 +79,10 @@ run_vadelma() {
     # One compiler thread saves a quarter of the CPU time on a machine with many cores.
     options+=(-XX:CICompilerCount=1)
   fi
+  if [[ $command == import ]]; then
+    # The heap grows only as needed. The versions of 60 million ids need a limit of 8 GiB.
+    options+=(-XX:MaxRAMPercentage=55)
+  fi
   if [[ ! $command =~ ^(gateway|provider)$ ]]; then
     # ExitOnOutOfMemoryError exits with 3, which means that a record is absent. SIGKILL gives 137.
     options+=('-XX:OnOutOfMemoryError=kill -KILL %p')

@@ -80,9 +80,10 @@ final class BulkManifest {
     }
   }
 
-  /** Spares the data files a parse. Unlike a manifest, a log has the key {@code resourceType}. */
+  /** Spares the data files a parse. A log has the key {@code resourceType}, and a manifest may. */
   private static boolean mayBeMetadata(String head) {
     return head.contains("\"eventId\"")
+        || head.contains("\"transactionTime\"")
         || (!head.contains("\"resourceType\"") && MANIFEST_KEY.matcher(head).find());
   }
 

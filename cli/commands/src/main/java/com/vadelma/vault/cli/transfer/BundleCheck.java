@@ -39,8 +39,9 @@ final class BundleCheck {
           "this entry's transaction is not applied, because another of its entries is bad");
   private @Nullable Set<String> referencedNames;
 
-  /** Finds the conflicts that need no read, and adds the entries' searches to {@code searches}. */
-  BundleCheck(String bundleType, List<BundleEntry> entries, SearchIndex searches) {
+  /** Finds the conflicts that need no read, and adds the entries to both indexes. */
+  BundleCheck(
+      String bundleType, List<BundleEntry> entries, SearchIndex searches, CreateIndex creates) {
     this.entries = entries;
     isTransaction = bundleType.equals("transaction");
     isBatch = bundleType.equals("batch");
@@ -63,6 +64,8 @@ final class BundleCheck {
             index,
             "an earlier entry searches for the same identifier and has another id, so this one"
                 + " would duplicate it; give both one id, or import both with --new-ids");
+      } else if (!creates.admitRecord(record)) {
+        addConflict(index, CreateIndex.CONFLICT_MESSAGE);
       }
     }
   }

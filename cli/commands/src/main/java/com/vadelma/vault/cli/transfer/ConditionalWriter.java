@@ -3,6 +3,7 @@ package com.vadelma.vault.cli.transfer;
 import com.vadelma.vault.cli.transfer.EntryCondition.Kind;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.WriteOptions;
+import com.vadelma.vault.common.FhirResourceState;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +139,7 @@ final class ConditionalWriter {
         || stored.etag().equals(condition.options().ifMatch())
         || hasSameContent(record.body(), stored.body())
         || (isSharedCreate(record)
-            && matchesIdentifiers(record, listSystemQueries(stored.body())))) {
+            && matchesIdentifiers(record, Identifiers.listSystemQueries(stored.body())))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -149,8 +149,12 @@ final class ConditionalWriter {
                   + " one"
                   + NEW_IDS_ADVICE;
           case SUBSET ->
-              "the resource is tagged SUBSETTED, so it replaces no record; fetch it without"
-                  + " _summary or _elements";
+              record.getMeta().state() == FhirResourceState.DELETED
+                  ? "the deletion marker may be a record of an export, so it replaces no record;"
+                      + " delete that record first, or apply the marker from an uncompressed file"
+                      + " without '--bundles keep'"
+                  : "the resource is tagged SUBSETTED, so it replaces no record; fetch it without"
+                      + " _summary or _elements";
           default -> "the entry's 'ifMatch' or 'ifNoneMatch' is false; read the record again";
         });
   }
@@ -181,19 +185,13 @@ final class ConditionalWriter {
     String search = record.condition().search();
     return queries != null
         && (search.isEmpty()
-            ? !Collections.disjoint(listSystemQueries(record.body()), queries)
+            ? !Collections.disjoint(Identifiers.listSystemQueries(record.body()), queries)
             : queries.contains(search));
-  }
-
-  private static Set<String> listSystemQueries(byte[] body) {
-    return Identifiers.listQueries(body).stream()
-        .filter(query -> query.contains("|"))
-        .collect(Collectors.toSet());
   }
 
   private void rememberIdentifiers(RecordLine record, byte[] storedBody) {
     if (isSharedCreate(record) && identifiersBySharedId.size() < MAX_SHARED_RESOURCE_COUNT) {
-      identifiersBySharedId.put(record.id(), listSystemQueries(storedBody));
+      identifiersBySharedId.put(record.id(), Identifiers.listSystemQueries(storedBody));
     }
   }
 }

@@ -20,7 +20,7 @@ public record EntryCondition(WriteOptions options, Kind kind, String search) {
     CREATE_UNLESS_FOUND,
     /** An existing record is replaced if it matches the search. */
     UPDATE_FOUND,
-    /** Like {@link #CREATE}, for a resource that lacks elements. */
+    /** Like {@link #CREATE}, for a resource that lacks elements, or a stored deletion marker. */
     SUBSET,
     /** The deletion of an id that FHIR does not allow, so a typo unless it has a record. */
     DELETE_EXISTING

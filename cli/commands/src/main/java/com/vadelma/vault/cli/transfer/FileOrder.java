@@ -2,8 +2,10 @@ package com.vadelma.vault.cli.transfer;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
 
@@ -17,6 +19,19 @@ final class FileOrder {
   private static final Pattern UNSORTABLE_NAME =
       Pattern.compile(
           "(?<!\\d)\\d\\d?([-._])\\d\\d?\\1\\d{4}(?!\\d)|\\p{XDigit}{8}-\\p{XDigit}{4}-\\p{XDigit}{4}-");
+
+  private static final Pattern NON_LETTER = Pattern.compile("\\P{L}+");
+
+  /**
+   * Words that tell the exports of one source apart, and whose alphabetical order is not theirs.
+   */
+  private static final Pattern AGE_WORD =
+      Pattern.compile(
+          "full|initial|base(line)?|delta|diff|inc(r|remental)?|changes|update[ds]?|old(er)?"
+              + "|new(er)?|previous|current|latest|final|copy|backup|corrected|fixed|v|gz"
+              + "|jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?"
+              + "|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?"
+              + "|(mon|tues|wednes|thurs|fri|satur|sun)day|mon|tue|wed|thu|fri|sat|sun");
 
   private FileOrder() {}
 
@@ -45,8 +60,34 @@ final class FileOrder {
   /** Returns whether {@link #isSuccessor} can be false for two versions that are no deletions. */
   static boolean hasUnknownOrder(List<InputFile> files) {
     return files.stream().map(file -> file.getAbsolutePath().getParent()).distinct().count() > 1
-        || IntStream.range(1, files.size())
-            .anyMatch(index -> !isSuccessor(files.get(index - 1), files.get(index), false));
+        || hasUnknownNeighbors(files)
+        || files.stream()
+            .collect(Collectors.groupingBy(file -> createStem(file.getName())))
+            .values()
+            .stream()
+            .anyMatch(FileOrder::hasUnknownNeighbors);
+  }
+
+  private static boolean hasUnknownNeighbors(List<InputFile> files) {
+    return IntStream.range(1, files.size())
+        .anyMatch(index -> !isSuccessor(files.get(index - 1), files.get(index), false));
+  }
+
+  /** Returns the words of {@code name} without numbers and {@link #AGE_WORD}s. */
+  private static List<String> createStem(String name) {
+    return NON_LETTER
+        .splitAsStream(name.toLowerCase(Locale.ROOT))
+        .filter(word -> !word.isEmpty() && !AGE_WORD.matcher(word).matches())
+        .toList();
+  }
+
+  /**
+   * Returns whether the names are variants of one, as {@code Patient (1)} and {@code Patient}, or
+   * {@code delta} and {@code full}. A name that only adds a number does follow the other.
+   */
+  private static boolean areUnorderedVariants(String first, String second) {
+    boolean addsNumber = !NUMBER.matcher(first).find() && NUMBER.matcher(second).find();
+    return !addsNumber && createStem(first).equals(createStem(second));
   }
 
   /**
@@ -83,7 +124,10 @@ final class FileOrder {
       return false;
     }
     return differInSequenceNumber(firstName, secondName)
-        || (isFirstFile && !revivesRecord && !hasUnsortableName(firstName, secondName));
+        || (isFirstFile
+            && !revivesRecord
+            && !hasUnsortableName(firstName, secondName)
+            && !areUnorderedVariants(firstName, secondName));
   }
 
   /** A shell expands {@code export-*} to {@code export-10 export-9}. */

@@ -3,12 +3,20 @@ package com.vadelma.vault.cli.transfer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Evaluates FHIR's search parameter {@code identifier} on one resource. */
 final class Identifiers {
   static final String QUERY_PREFIX = "identifier=";
 
   private Identifiers() {}
+
+  /** Returns those of {@link #listQueries} that have the form {@code identifier=SYSTEM|VALUE}. */
+  static Set<String> listSystemQueries(byte[] body) {
+    return listQueries(body).stream()
+        .filter(query -> query.contains("|"))
+        .collect(Collectors.toSet());
+  }
 
   /** Returns the queries that find the resource {@code body}; none if it is not a JSON object. */
   static Set<String> listQueries(byte[] body) {

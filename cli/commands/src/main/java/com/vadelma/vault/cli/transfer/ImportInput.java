@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.PrivateKey;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -28,8 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class ImportInput {
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
 
+  /** What {@link LineWriter} starts with: no name, time, level or operating system (RFC 1952). */
+  private static final byte[] EXPORT_GZIP_HEADER = HexFormat.of().parseHex("1f8b08000000000000ff");
+
   private final InputFile file;
   private final @Nullable PrivateKey privateKey;
+  private boolean hasExportGzipHeader;
 
   /** Throws ConfigException if {@code keys} cannot decrypt or authenticate {@code file}. */
   ImportInput(InputFile file, BackupKeys keys) {
@@ -63,6 +68,16 @@ final class ImportInput {
       source.close();
       throw e;
     }
+  }
+
+  /**
+   * Returns whether the opened input has the name or the gzip header of a vault's export, and
+   * belongs to no bulk export. Other programs can write both, so this is no proof.
+   */
+  boolean resemblesExport() {
+    return (hasExportGzipHeader || ExportManifest.isPartName(file.path()))
+        && file.role() != InputFile.Role.DELETIONS
+        && file.exportTimeMicros() == VersionTable.NO_TIME;
   }
 
   /** Returns the plain bytes of a file that is not encrypted, without any check. */
@@ -125,7 +140,10 @@ final class ImportInput {
     var decrypted =
         new PushbackInputStream(
             privateKey == null ? stored : BackupEncryption.openDecryption(stored, privateKey),
-            GZIP_MAGIC.length);
+            EXPORT_GZIP_HEADER.length);
+    byte[] header = decrypted.readNBytes(EXPORT_GZIP_HEADER.length);
+    decrypted.unread(header);
+    hasExportGzipHeader = Arrays.equals(header, EXPORT_GZIP_HEADER);
     return isGzip(decrypted)
         ? GzipCompressorInputStream.builder()
             .setInputStream(decrypted)

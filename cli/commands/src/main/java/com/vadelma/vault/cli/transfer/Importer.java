@@ -57,6 +57,7 @@ public final class Importer {
   private ImportOptions options = ImportOptions.DEFAULTS;
   private ConditionalWriter writer;
   private final SearchIndex searches = new SearchIndex();
+  private final CreateIndex creates = new CreateIndex();
   private BulkExports bulkExports = new BulkExports(List.of());
   private VersionTable versions = new VersionTable(List.of(), false, 0);
   private int maxVersionCount =
@@ -301,7 +302,8 @@ public final class Importer {
       return;
     }
     try (input) {
-      new InputParser(files.get(listener.fileIndex), options, listener).parseInput(input);
+      new InputParser(files.get(listener.fileIndex), source.resemblesExport(), options, listener)
+          .parseInput(input);
     }
   }
 
@@ -320,14 +322,18 @@ public final class Importer {
         throws IOException {
       bulkExports.countResource(fileIndex, parsed.id());
       var entry = new BundleEntry(lineNumber, "", false, parsed, null);
-      addRecord(entry, endsLine, writer::writeRecord);
+      if (creates.admitRecord(parsed)) {
+        addRecord(entry, endsLine, writer::writeRecord);
+      } else {
+        acceptRejection(lineNumber, endsLine, new BadLineException(CreateIndex.CONFLICT_MESSAGE));
+      }
     }
 
     @Override
     public void acceptBundle(String type, List<BundleEntry> entries) throws IOException {
       bulkExports.countResource(fileIndex, RecordLine.BUNDLE_TYPE);
       // Entries before the resume position are checked too, since later ones depend on them.
-      var check = new BundleCheck(type, entries, searches);
+      var check = new BundleCheck(type, entries, searches, creates);
       CompletableFuture<?> checked =
           entries.isEmpty() || entries.getLast().lineNumber() <= skippedLineCount
               ? CompletableFuture.completedFuture(true)
@@ -489,6 +495,12 @@ public final class Importer {
       deletionCount++;
     } else if (record.hasBundleId()) {
       bundleCount++;
+    }
+    if (isWritten && record.isMarkerOfUnknownOrigin()) {
+      notices.printMessage(
+          formatLocation(line.fileIndex(), line.lineNumber()),
+          "stored a deletion marker as a record, since the file may be an export of a vault; if it"
+              + " is not, delete that record");
     }
     if (!record.isDeletion() && !record.isEnvelope() && !record.hasFhirName()) {
       nonFhirCount++;

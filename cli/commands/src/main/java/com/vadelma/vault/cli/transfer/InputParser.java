@@ -43,6 +43,9 @@ final class InputParser {
   /** Whether the input is known to be an export of a vault, whose lines are stored as they are. */
   private final boolean holdsStoredRecords;
 
+  /** Whether either the input's form or {@code --bundles keep} suggests that it is an export. */
+  private final boolean mayHoldStoredRecords;
+
   /** Whether the current line belongs to an export with {@link StreamMarkers}. */
   private boolean isInMarkedExport;
 
@@ -55,12 +58,14 @@ final class InputParser {
   /** A line after such a line. Only the next one shows whether it is a nested value. */
   private @Nullable JsonSlice heldLine;
 
-  InputParser(InputFile file, ImportOptions options, Listener listener) {
+  InputParser(InputFile file, boolean resemblesExport, ImportOptions options, Listener listener) {
     expandsBundles = !file.isExportPart();
     this.file = file;
     this.listener = listener;
     expander = new BundleExpander(listener, options, file);
-    holdsStoredRecords = file.isExportPart() || options.bundleMode() == BundleMode.KEEP;
+    boolean keepsBundles = options.bundleMode() == BundleMode.KEEP;
+    holdsStoredRecords = file.isExportPart() || (resemblesExport && keepsBundles);
+    mayHoldStoredRecords = resemblesExport || keepsBundles;
   }
 
   /** Reads {@code source} to its end, and throws only what the listener throws. */
@@ -117,7 +122,8 @@ final class InputParser {
     if (holdsStoredRecords || isInMarkedExport || record.isEnvelope()) {
       return record;
     }
-    RecordLine write = record.interpretMeta();
+    RecordLine write =
+        mayHoldStoredRecords ? record.interpretUnknownOrigin() : record.interpretMeta();
     if (file.role() == InputFile.Role.DELETIONS && !write.isDeletion()) {
       throw new BadLineException(
           "the file is among a bulk export's deleted files, but this is a resource and no DELETE"

@@ -148,6 +148,20 @@ public record RecordLine(
         : this;
   }
 
+  /**
+   * Returns the write for a line that may be from an export of a vault or from another system. It
+   * restores any record exactly, but only a whole resource replaces one.
+   */
+  RecordLine interpretUnknownOrigin() {
+    return getMeta().state() == FhirResourceState.COMPLETE
+        ? this
+        : withCondition(EntryCondition.ofCreate(Kind.SUBSET, ""));
+  }
+
+  boolean isMarkerOfUnknownOrigin() {
+    return condition.kind() == Kind.SUBSET && getMeta().state() == FhirResourceState.DELETED;
+  }
+
   /** The ids of an export have the prefix of their hospital already. */
   boolean hasIdPrefix(String prefix) {
     // The prefix A is no part of the type AllergyIntolerance.

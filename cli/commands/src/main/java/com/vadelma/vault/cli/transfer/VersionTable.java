@@ -95,12 +95,18 @@ final class VersionTable {
    *     gave
    */
   boolean admitRecord(RecordLine record, int fileIndex, boolean hadPrefix) throws BadLineException {
-    if (!isEnabled || !record.condition().equals(EntryCondition.NONE)) {
+    boolean isUnconditional = record.condition().equals(EntryCondition.NONE);
+    if (!isEnabled || !(isUnconditional || record.condition().options().ifAbsent())) {
       return true;
     }
+    // Any other create replaces no record, so it can only undo a deletion.
+    boolean isVersion =
+        isUnconditional
+            || record.condition().kind() == EntryCondition.Kind.UPDATE_FOUND
+            || record.isMarkerOfUnknownOrigin();
     ResourceMeta meta = record.getMeta();
     boolean hasVersion = !meta.lastUpdated().isEmpty() || !meta.versionId().isEmpty();
-    boolean isTracked = tracksEveryId || hasVersion || record.isDeletion();
+    boolean isTracked = isVersion && (tracksEveryId || hasVersion || record.isDeletion());
     if (!isTracked && slotByIdHash.isEmpty()) {
       return true;
     }
@@ -125,10 +131,10 @@ final class VersionTable {
       return true;
     }
     Version previous = readSlot(slot);
-    if (previous.idCheck != current.idCheck) {
+    if (previous.idCheck != current.idCheck || !(isVersion || previous.isDeletion)) {
       return true;
     }
-    if (!supersedes(current, previous)) {
+    if (!supersedes(current, previous, isUnconditional)) {
       return false;
     }
     // A deletion is at least as new as the version that it deletes.
@@ -143,7 +149,13 @@ final class VersionTable {
     return (int) checksum.getValue();
   }
 
-  private boolean supersedes(Version current, Version previous) throws BadLineException {
+  /**
+   * Returns whether {@code current} is to be written.
+   *
+   * @param isSkippable false for a create or a search, whose id may stand for another resource
+   */
+  private boolean supersedes(Version current, Version previous, boolean isSkippable)
+      throws BadLineException {
     InputFile file = files.get(current.fileIndex);
     InputFile previousFile = files.get(previous.fileIndex);
     boolean isSameFile = current.fileIndex == previous.fileIndex;
@@ -158,7 +170,7 @@ final class VersionTable {
               + " record; import it without --id-prefix");
     }
     int order = compareAge(current, previous);
-    if (order < 0 && (isSameContent || (isSameArgument && !isSameFile))) {
+    if (order < 0 && (isSameContent || (isSkippable && isSameArgument && !isSameFile))) {
       return false;
     }
     if (order < 0) {

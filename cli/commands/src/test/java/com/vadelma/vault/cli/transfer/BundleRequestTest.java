@@ -286,6 +286,51 @@ class BundleRequestTest {
   }
 
   @Test
+  void laterFileDoesNotReplaceOrDeleteWhatABundleCreates() throws IOException {
+    Path create =
+        writeLines(
+            directory.resolve("1.json"),
+            formatBundle("transaction", formatEntry("POST", "Patient", EXISTING)));
+    String update = formatEntry("PUT", "Patient/1", NEW);
+    for (String text :
+        List.of(
+            NEW,
+            formatBundle("transaction", formatDeletion("Patient/1")),
+            formatBundle("batch", formatObservation("2", "Patient/1"), update))) {
+      writeLines(directory.resolve("2.json"), text);
+
+      assertThat(importer.importFiles(directory)).as(text).isPositive();
+
+      assertOnlyExistingRemains();
+      assertThat(importer.getMessages()).contains("an earlier Bundle entry creates");
+    }
+    Path copy = writeLines(directory.resolve("2.json"), EXISTING.replace(",", ", "));
+    assertThat(importer.importFiles(create, copy)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST, Patient, 1, 7, true",
+    "POST, Patient, 1, 8, false",
+    "POST, Patient, 00000000-0000-0001-0000-000000000001, 8, true",
+    "PUT, Patient?identifier=7, 1, 7, true",
+    "PUT, Patient?identifier=7, 1, 8, false"
+  })
+  void laterFileUpdatesACreatedResourceWithTheSameIdentifierOrUuid(
+      String method, String url, String id, String laterIdentifier, boolean isApplied)
+      throws IOException {
+    String created = formatIdentified(id, "7", "Created");
+    String later = formatIdentified(id, laterIdentifier, "Later");
+    writeLines(
+        directory.resolve("1.json"), formatBundle("batch", formatEntry(method, url, created)));
+    writeLines(directory.resolve("2.ndjson"), later);
+
+    assertThat(importer.importFiles(directory)).isEqualTo(isApplied ? 0 : 1);
+
+    assertThat(importer.records.values()).containsExactly(isApplied ? later : created);
+  }
+
+  @Test
   void resumedImportDoesNotApplyTheRestOfARejectedTransaction() throws IOException {
     importer.records.put("Patient/1", EXISTING);
     String transaction =

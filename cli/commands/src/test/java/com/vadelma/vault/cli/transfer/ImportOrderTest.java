@@ -1,6 +1,8 @@
 package com.vadelma.vault.cli.transfer;
 
+import static com.vadelma.vault.cli.transfer.FhirSamples.formatBundle;
 import static com.vadelma.vault.cli.transfer.FhirSamples.formatDeletionLine;
+import static com.vadelma.vault.cli.transfer.FhirSamples.formatEntry;
 import static com.vadelma.vault.cli.transfer.FhirSamples.formatJson;
 import static com.vadelma.vault.cli.transfer.FhirSamples.formatPatient;
 import static com.vadelma.vault.cli.transfer.FhirSamples.formatResource;
@@ -55,6 +57,8 @@ class ImportOrderTest {
     "2026-9-30/a.ndjson, 2026-10-1/a.ndjson",
     "001.initial/a.ndjson, 002.2027-01-05/a.ndjson",
     "20261201T0800/a.ndjson, 20261202T0700/a.ndjson",
+    "Patient.ndjson, Patient_2.ndjson",
+    "Patient-v9.ndjson, Patient-v10.ndjson",
     "a.ndjson, b.ndjson"
   })
   void numbersInNamesSortByValue(String olderName, String newerName) throws IOException {
@@ -70,10 +74,15 @@ class ImportOrderTest {
     "01-05-2027/a.ndjson, 12-01-2026/a.ndjson",
     "Patient-05.01.2027.ndjson, Patient-31.12.2026.ndjson",
     "3f2a/a.ndjson, 7b10/a.ndjson",
+    "delta.ndjson, full.ndjson",
+    "Patient (1).ndjson, Patient.ndjson",
+    "Patient-update.ndjson, Patient.ndjson",
+    "patients_feb2027.ndjson, patients_jan2027.ndjson",
     "002/a.ndjson, Patient.ndjson"
   })
   void differingVersionsInFilesOfUnknownOrderAreReported(String firstName, String secondName)
       throws IOException {
+    writeLines("e.ndjson", formatPatient("2", "Unrelated"));
     writeLines(firstName, NEW);
     writeLines(secondName, NEW);
     assertResult(0, NEW, directory);
@@ -189,6 +198,32 @@ class ImportOrderTest {
   }
 
   @Test
+  void olderConditionalUpdateIsReported() throws IOException {
+    String members = "'identifier':[{'value':'7'}],'meta':{'versionId':'%d'}";
+    String newer = formatResource("Patient", "1", members.formatted(2));
+    String older = formatResource("Patient", "1", members.formatted(1));
+    writeLines("1.json", formatBundle("batch", formatEntry("PUT", "Patient?identifier=7", newer)));
+    writeLines("2.json", formatBundle("batch", formatEntry("PUT", "Patient?identifier=7", older)));
+
+    assertResult(1, newer, directory);
+    assertThat(importer.getMessages()).contains("has a newer version");
+    assertResult(0, newer, directory.resolve("1.json"), directory.resolve("1.json"));
+  }
+
+  @Test
+  void createOrSubsetThatIsNotKnownToBeNewerDoesNotReviveADeletedRecord() throws IOException {
+    writeLines("delta/deleted/Bundle.ndjson", DELETION);
+    for (String text :
+        List.of(
+            formatBundle("batch", formatEntry("POST", "Patient", OLD)),
+            formatVersion("'tag':[{'code':'SUBSETTED'}]"))) {
+      writeLines("full/a.json", text);
+
+      assertResult(1, "", directory);
+    }
+  }
+
+  @Test
   void resumedImportKnowsTheVersionsBeforeItsCheckpoint() throws IOException {
     String newer = formatVersion("'versionId':'2'");
     writeLines("1/a.ndjson", newer);
@@ -236,6 +271,7 @@ class ImportOrderTest {
           output  | 'type':'Patient','url':'https://a/Binary/7','count':'3'             | 2 of 3 resources of the type Patient
           output  | 'type':'Patient','url':'https://a/Binary/7'                         |
           output  | 'type':'Patient','url':'a'},{'type':'Patient','url':'b'             | 1 of 2 files of the type Patient
+          output  | 'url':'a','count':3,'extension':{'resourceType':'Patient'}          | 2 of 3 resources of any type
           output  | 'type':'Observation','url':'Observation.ndjson'                     | 0 of 1 files
           output  | 'type':'Observation','url':'Observation.ndjson','count':0           |
           output  | 'url':'a','count':3.0                                               | 2 of 3 resources of any type

@@ -19,6 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +204,51 @@ class PartialResourceTest {
     importer.bundleMode = BundleMode.KEEP;
     assertThat(importText(MARKER)).isZero();
     assertThat(importer.records).isEqualTo(Map.of("Patient/1", MARKER));
+  }
+
+  /** Release 0.4.0 wrote a stored marker as a plain line, with the gzip header of the JDK. */
+  @Test
+  void gzipStreamOfRelease040IsRestoredExactlyButItsMarkerReplacesNoRecord() throws IOException {
+    Path backup = directory.resolve("backup.gz");
+    try (var output = new GZIPOutputStream(Files.newOutputStream(backup))) {
+      output.write((MARKER + "\n").getBytes(UTF_8));
+    }
+
+    assertThat(importer.importFiles(backup)).isZero();
+    assertThat(importer.getMessages()).contains("stored a deletion marker");
+    assertThat(importer.importFiles(backup)).isZero();
+    assertThat(importer.records).isEqualTo(Map.of("Patient/1", MARKER));
+
+    importer.records.put("Patient/1", EXISTING);
+    assertThat(importer.importFiles(backup)).isOne();
+    assertThat(importer.records).isEqualTo(Map.of("Patient/1", EXISTING));
+
+    importer.bundleMode = BundleMode.KEEP;
+    assertThat(importer.importFiles(backup)).isZero();
+    assertThat(importer.records).isEqualTo(Map.of("Patient/1", MARKER));
+  }
+
+  @Test
+  void markerWithTheGzipHeaderOfAnotherProgramDeletesItsRecord() throws IOException {
+    Path file = directory.resolve("Patient.ndjson.gz");
+    var parameters = new GzipParameters();
+    parameters.setFileName("Patient.ndjson");
+    try (var output = new GzipCompressorOutputStream(Files.newOutputStream(file), parameters)) {
+      output.write(MARKER.getBytes(UTF_8));
+    }
+    importer.records.put("Patient/1", EXISTING);
+
+    assertThat(importer.importFiles(file)).isZero();
+
+    assertThat(importer.records).isEmpty();
+  }
+
+  @Test
+  void keepingBundlesLetsNoSubsetOrMarkerReplaceARecord() throws IOException {
+    importer.bundleMode = BundleMode.KEEP;
+
+    assertRejected(SUBSET, "SUBSETTED");
+    assertRejected(MARKER, "the deletion marker may be a record");
   }
 
   @Test
