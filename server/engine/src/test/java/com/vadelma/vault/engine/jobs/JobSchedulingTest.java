@@ -133,7 +133,7 @@ class JobSchedulingTest {
   }
 
   @Test
-  void pacingEndsInTheSecondHalfOfTheLag() {
+  void pacingEndsOneRoundBeforeTheDeadline() {
     var fixture = new JobFixture(PadFormat.FULL, 0);
     var workload = new BlockWorkload(fixture);
     fixture.isUrgent = false;
@@ -147,8 +147,10 @@ class JobSchedulingTest {
           fixture.advanceTime(Duration.ofMillis(100));
           return fixture.rateLimitRemovalCount > 0;
         });
+    // At 1,280 steps a second, a quarter of 153 steps is less than a job's fixed 30 ms.
     assertThat(fixture.directory.getStepCount())
-        .isStrictlyBetween((job.dueClock() + job.deadline()) / 2, job.deadline());
+        .isGreaterThan((job.dueClock() + job.deadline()) / 2)
+        .isEqualTo(job.deadline() - BlockWorkload.ROUND_STEPS);
   }
 
   /** Takes 1,280 steps a second, and returns when the job has just started. */
