@@ -35,7 +35,7 @@ excuses only the wrong case.
 | `BulkCommandsTest` | Stricter | Two calls must now exit with 1: an `ifNoneExist` that met a different record, and a list with a padded id. Their records are checked as before, and a repeated create must keep its ETag. |
 | `StreamExportTest` | Confirmed | Exact lines exclude markers, so a plain stream that is cut between lines is no longer detected. The truncation tests run on the format of 0.4.0, and the expected failure became an equality of the whole output. |
 | `FhirClientTest`, `BodyInterpretationTest` | Confirmed | `Location` is absolute and names the gateway. The paths must still be equal. |
-| `StorageServiceTest`, `WriteStreamsTest`, `LayeringTest` | Confirmed | They follow the largest share of 512 KiB, the number of streams and two new modules. The oversized share is now exactly one byte over the limit. |
+| `StorageServiceTest`, `WriteStreamsTest`, `LayeringTest`, `PackageTest` | Confirmed | They follow the largest share of 512 KiB, the number of streams and two new modules. The oversized share is now exactly one byte over the limit. |
 | Fault scenarios in the test queue | JIT restored; cores confirmed | Limits and seeds are unchanged. Three clusters shared 32 cores, and each now has eight. With raised JIT thresholds, at a load average over 300, a scenario had 1,800 to 20,000 calls; [an earlier run](fault-testing.md) had 7,400 on average. They use the default thresholds again. |
 | Leakage runs in the test queue | Confirmed for the full size; weaker for the small suite | A full-size run has four cores instead of five, and its three controls scored 1.000, 0.702 and 0.059 for limits of 0.40, 0.35 and 0.012. A small run has two instead of eight. Starved rounds are larger, which favours the product; only the unchanged controls, on the same cores, show that the tests still detect a leak. |
 | `ReferenceComparisonTest.blocksSurviveGrowthAndShrinking` | Confirmed | The design shrinks dummy slots within two cycles, which the first version did not await. The limit of 50% is the same. It bounds only current arrays; the reference checks that each stored array is still listed, but not when a retired one is released. |

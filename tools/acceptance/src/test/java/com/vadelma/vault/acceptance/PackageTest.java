@@ -40,6 +40,8 @@ class PackageTest {
               "consensus",
               "directory",
               "shard",
+              "storage",
+              "engine",
               "gateway"));
 
   @TempDir static Path directory;
