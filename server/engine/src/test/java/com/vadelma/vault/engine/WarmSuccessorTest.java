@@ -202,6 +202,51 @@ class WarmSuccessorTest {
   }
 
   @Test
+  void leaderWhoseRefillIsIncompletePromisesNothing() {
+    setGetsRejected(true);
+    fixture.restartFromCheckpoint();
+    fixture.scheduler.advanceTime(Duration.ofMillis(200));
+    successor.flushUpdates();
+    setGetsRejected(false);
+
+    assertThat(successor.follower.getWarmState().getMark()).isEqualTo(CopyMark.NONE);
+    successor.swapRoles();
+    checkAllRecordsDurably();
+  }
+
+  private void setGetsRejected(boolean isRejected) {
+    for (var member : fixture.membership.listActiveNodes(0)) {
+      fixture
+          .providers
+          .getNode(member.id())
+          .setRejectedRequests(request -> isRejected && request instanceof Request.GetSlots);
+    }
+  }
+
+  @Test
+  void blocksOfARoundThatNeverCommittedAreReadByTheNextEpoch() {
+    int id = findUncachedRecord();
+    fixture.commitsEntries = false;
+    fixture.submit(createFetch(id));
+    fixture.scheduler.advanceTime(Duration.ofMillis(20));
+    fixture.commitsEntries = true;
+
+    fixture.changeLeader(fixture.shard);
+
+    checkBody(fixture.execute(createFetch(id)), fixture.expectedBodies.get(id));
+  }
+
+  @Test
+  void updateThatArrivesAfterItsBlocksLeftTheWindowIsNotApplied() {
+    WarmState.Update update = successor.takeUpdate();
+    fixture.scheduler.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(successor.deliverUpdate(update)).isCompleted();
+
+    checkCopy();
+  }
+
+  @Test
   void malformedUpdatesAreRefused() {
     byte[] bytes = successor.takeUpdate().encoder().get();
     WarmState state = successor.follower.getWarmState();
