@@ -287,14 +287,13 @@ class BackupTest {
   }
 
   @Test
-  void deleteDoesNotUsePadsThatRestartedNodesHaveLost() {
+  void deleteDoesNotUsePadsThatAListingLacks() {
     fixture.storeRecords(0, 5, 1);
     backup.advanceMillis(12_000);
     Set<Label> pads = backup.listExtents(1, Kind.PADS);
-    backup.listHolders(1).forEach(node -> backup.loseExtents(node, pads));
-    // No full backup covers the deletes.
+    backup.listHolders(1).forEach(node -> pads.forEach(node::deleteExtent));
     backup.delayFullBackups();
-    backup.advanceMillis(3000);
+    backup.advanceMillis(5000);
     var writtenKinds = new ArrayList<Kind>();
     fixture.providers.setRequestListener(
         (node, request) -> writtenKinds.add(backup.findKind(node.provider(), request)));

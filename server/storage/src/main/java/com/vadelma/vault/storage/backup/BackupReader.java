@@ -21,11 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds bodies from the nodes' copies. Shares have no MAC of their own, so it tries the
- * combinations of differing copies until a body authenticates. Blocks.
+ * combinations of nodes until a body authenticates. Blocks.
  */
 final class BackupReader {
-  /** Bounds the time that nodes with forged copies can cost. Three copies give 81. */
-  private static final int MAX_COMBINATIONS = 4096;
 
   private final BackupFormat format;
   private final BackupSource source;
@@ -73,8 +71,7 @@ final class BackupReader {
 
   private static List<byte[]> removeHeaders(ItemCopies item) {
     return item.copies().stream()
-        .filter(copy -> copy.length > HEADER_BYTES)
-        .map(copy -> Arrays.copyOfRange(copy, HEADER_BYTES, copy.length))
+        .map(copy -> Arrays.copyOfRange(copy, Math.min(HEADER_BYTES, copy.length), copy.length))
         .toList();
   }
 
@@ -112,7 +109,7 @@ final class BackupReader {
     var terms = new ArrayList<Term>();
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<byte[]> copies = shares.getOrDefault(new ItemKey(provider, index), List.of());
-      terms.add(new Term(0, filterByLength(copies, BackupFormat.SEALED_CHUNK_BYTES)));
+      terms.add(new Term(provider, 0, copies));
     }
     return combineTerms(
         terms, BackupFormat.SEALED_CHUNK_BYTES, sum -> format.openBody(name, index, header, sum));
@@ -165,9 +162,7 @@ final class BackupReader {
       cachedPads = new HashMap<>();
       for (ItemCopies item :
           source.fetchItems(extent, List.copyOf(source.listItemIndexes(extent)))) {
-        cachedPads.put(
-            new ItemKey(item.provider(), item.index()),
-            filterByLength(item.copies(), PAD_ITEM_BYTES));
+        cachedPads.put(new ItemKey(item.provider(), item.index()), item.copies());
       }
       cachedPadExtent = extent;
     }
@@ -177,7 +172,7 @@ final class BackupReader {
     var terms = new ArrayList<Term>();
     for (int part = 0; part < batch.header.partCount(); part++) {
       List<byte[]> copies = batch.parts.getOrDefault(part, List.of());
-      terms.add(new Term(part * partBytes, filterByLength(copies, partBytes)));
+      terms.add(new Term(batch.provider, part * partBytes, copies));
     }
     int padOffset = pads.firstCell() * CELL_BYTES;
     int endIndex = Math.ceilDiv(padOffset + partBytes * batch.header.partCount(), PAD_ITEM_BYTES);
@@ -186,51 +181,52 @@ final class BackupReader {
           index < endIndex && provider != batch.provider;
           index++) {
         List<byte[]> copies = cachedPads.getOrDefault(new ItemKey(provider, index), List.of());
-        terms.add(new Term(index * PAD_ITEM_BYTES - padOffset, copies));
+        terms.add(new Term(provider, index * PAD_ITEM_BYTES - padOffset, copies));
       }
     }
     return terms;
   }
 
-  private static List<byte[]> filterByLength(List<byte[]> copies, int length) {
-    return copies.stream().filter(copy -> copy.length == length).toList();
-  }
-
   /** One item's copies, of which one is XORed into a sealed body, starting at {@code offset}. */
-  private record Term(int offset, List<byte[]> copies) {}
+  private record Term(int provider, int offset, List<byte[]> copies) {}
 
-  /** Returns the first result of {@code opener} for a sum of one copy of each term. */
+  /**
+   * Returns the first result of {@code opener} for the sum of one node's terms from each provider.
+   * A choice for each term would let one forging node cost a time that is exponential in a batch's
+   * length.
+   */
   private static byte @Nullable [] combineTerms(
       List<Term> terms, int length, Function<byte[], byte @Nullable []> opener) {
-    if (terms.stream().anyMatch(term -> term.copies.isEmpty())) {
-      return null;
+    int[] nodeCounts = new int[Membership.PROVIDER_COUNT];
+    for (Term term : terms) {
+      if (term.copies.isEmpty()) {
+        return null;
+      }
+      nodeCounts[term.provider] = Math.max(nodeCounts[term.provider], term.copies.size());
     }
-    int[] choices = new int[terms.size()];
-    for (int attempt = 0; attempt < MAX_COMBINATIONS; attempt++) {
+    int[] choices = new int[nodeCounts.length];
+    byte[] body;
+    do {
       byte[] sum = new byte[length];
-      for (int index = 0; index < choices.length; index++) {
-        Term term = terms.get(index);
-        byte[] copy = term.copies.get(choices[index]);
+      for (Term term : terms) {
+        byte[] copy = term.copies.get(choices[term.provider] % term.copies.size());
         int end = Math.min(length, term.offset + copy.length);
         for (int offset = Math.max(0, term.offset); offset < end; offset++) {
           sum[offset] ^= copy[offset - term.offset];
         }
       }
-      byte[] body = opener.apply(sum);
-      if (body != null || !advanceChoices(choices, terms)) {
-        return body;
-      }
-    }
-    return null;
+      body = opener.apply(sum);
+    } while (body == null && advanceChoices(choices, nodeCounts));
+    return body;
   }
 
   /** Returns false after the last combination. */
-  private static boolean advanceChoices(int[] choices, List<Term> terms) {
-    for (int index = 0; index < choices.length; index++) {
-      if (++choices[index] < terms.get(index).copies.size()) {
+  private static boolean advanceChoices(int[] choices, int[] nodeCounts) {
+    for (int provider = 0; provider < choices.length; provider++) {
+      if (++choices[provider] < nodeCounts[provider]) {
         return true;
       }
-      choices[index] = 0;
+      choices[provider] = 0;
     }
     return false;
   }

@@ -11,7 +11,6 @@ import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The storage nodes as a recovery sees them: the extents of one shard that they list, and their
@@ -46,7 +47,11 @@ final class BackupSource {
 
   private record ListedArray(StorageMember node, Label label, long epoch, long counter) {}
 
-  /** The distinct bytes that the nodes of one provider returned for one item. */
+  /**
+   * What the nodes of one provider returned for one item.
+   *
+   * @param copies by node, in the same order for all items; another node's where one lacks it
+   */
   record ItemCopies(int provider, int index, List<byte[]> copies) {}
 
   BackupSource(BackupFormat format, StorageTransport transport) {
@@ -179,17 +184,18 @@ final class BackupSource {
 
   private static List<byte[]> collectCopies(
       Map<StorageMember, Response.Shares> replies, int provider, int offset) {
-    var copies = new ArrayList<byte[]>();
+    var copies = new ArrayList<byte @Nullable []>();
     replies.forEach(
         (node, reply) -> {
-          byte[] copy = offset < reply.shares().size() ? reply.shares().get(offset) : null;
-          if (node.provider() == provider
-              && copy != null
-              && copies.stream().noneMatch(other -> Arrays.equals(other, copy))) {
-            copies.add(copy);
+          if (node.provider() == provider) {
+            copies.add(offset < reply.shares().size() ? reply.shares().get(offset) : null);
           }
         });
-    return copies;
+    return copies.stream()
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(first -> copies.stream().map(copy -> copy == null ? first : copy).toList())
+        .orElse(List.of());
   }
 
   /** Returns the replies of those {@code nodes} that answer; throws if one cannot be masked. */
