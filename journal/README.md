@@ -21,6 +21,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Probes and a prototype before the oblivious engine](engine-prototypes.md)
 - [Sealing, striping and listing arrays](array-store.md)
 - [Hedged rounds](hedged-rounds.md)
+- [The directory backup of the oblivious engine](oblivious-backup.md)
 - [Permutations, pads and the record cipher](engine-ciphers.md)
 - [The CPU time of jobs and rounds](job-and-round-cost.md)
 - [Planning and running jobs](engine-jobs.md)

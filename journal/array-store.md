@@ -87,6 +87,6 @@ come with an outdated keyring, and a label hides only a name and a position.
 
 ## What remains
 
-- Listings see only extents. A directory that is outdated by less than one extent needs the backup's check.
+- Listings see only extents. A directory that is outdated by less than one extent needs [the backup's check](oblivious-backup.md).
 - An extent of another history, with a counter that this directory has reached, looks like an orphan. Only the wait for three providers' listings keeps such a history from starting.
 - A slot whose own column is bad, while a silent node might still restore it, is retried until that node answers or is removed.
