@@ -16,6 +16,7 @@ import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.engine.jobs.JobScheduler;
 import com.vadelma.vault.engine.log.WriteAheadLog;
 import com.vadelma.vault.engine.records.RecordService;
+import com.vadelma.vault.engine.refresh.RefreshScheduler;
 import com.vadelma.vault.engine.rounds.RoundClock;
 import com.vadelma.vault.engine.rounds.Rounds;
 import com.vadelma.vault.engine.rounds.StepReader;
@@ -42,6 +43,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
   private final Rounds rounds;
   private final RoundClock clock;
   private final Refill refill;
+  private final RefreshScheduler refreshes;
   private final List<Runnable> deletions = new ArrayList<>();
   private boolean hasPreparedLog;
 
@@ -67,12 +69,14 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     rounds = new Rounds(context, proposer, cache, records.getMissedBlocks(), reader, log, jobs);
     clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
     refill = new Refill(context, storage.getArrays(), permutations, damage, reader);
+    refreshes = new RefreshScheduler(context, proposer, storage, log, clock::isInUse);
   }
 
   void start() {
     context.directory.setListener(this);
     damage.start();
     refill.start(replicator.adoptCopy(this::getCopyMark));
+    refreshes.start();
   }
 
   private CopyMark getCopyMark() {

@@ -19,6 +19,7 @@ import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.engine.records.OperationTracker;
 import com.vadelma.vault.engine.records.RecordService;
+import com.vadelma.vault.engine.refresh.GrowthLimit;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
@@ -47,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
   private static final long TIMEOUT_CHECK_NANOS = MILLISECONDS.toNanos(50);
+  private static final long SPACE_CHECK_NANOS = MILLISECONDS.toNanos(200);
 
   /**
    * An operation that is not proposed this long into a transfer starts again at the next leader.
@@ -78,6 +80,7 @@ final class Leader {
   private final ReplicatedLog log;
   private final RecordService records;
   private final OperationTracker tracker;
+  private final GrowthLimit growthLimit;
   private @Nullable DataPath dataPath;
   private Phase phase = Phase.BEGINNING;
   private boolean hasProposedFormat;
@@ -131,6 +134,7 @@ final class Leader {
             environment.backgroundExecutor(),
             environment.random());
     tracker = records.getTracker();
+    growthLimit = new GrowthLimit(directory, storage, environment.shardCount());
   }
 
   long getEpoch() {
@@ -146,6 +150,7 @@ final class Leader {
     environment.cacheMemory().addLeader();
     context.setPoller(this::startPendingWork);
     context.schedulePeriodically(TIMEOUT_CHECK_NANOS, this::runPeriodicChecks);
+    context.schedulePeriodically(SPACE_CHECK_NANOS, growthLimit::updateLimit);
     context.requestPoll();
   }
 
@@ -213,6 +218,7 @@ final class Leader {
     if (dataPath != null && !storage.hasFoundUnknownExtent()) {
       if (phase == Phase.CREATING && directory.isCreated() && !backup.isAwaitingFullBackup()) {
         phase = Phase.SERVING;
+        growthLimit.updateLimit();
         records.beginServing();
       }
       boolean hasRequests = tracker.size() > 0;
@@ -311,8 +317,8 @@ final class Leader {
     if (outage != null) {
       return outage;
     }
-    if (operation instanceof Operation.Store && phase == Phase.SERVING) {
-      if (isFull()) {
+    if (operation instanceof Operation.Store store && phase == Phase.SERVING) {
+      if (isFull() || !growthLimit.admitsStore(store)) {
         return RefusalCause.DISK_FULL;
       }
       if (!storage.isWritable()) {
@@ -340,7 +346,7 @@ final class Leader {
     if (cause == null && phase != Phase.SERVING) {
       cause = phase == Phase.BEGINNING ? RefusalCause.NO_QUORUM : RefusalCause.PROVIDER_UNAVAILABLE;
     }
-    if (cause == null && isFull()) {
+    if (cause == null && (isFull() || !growthLimit.admitsBlocks(1))) {
       cause = RefusalCause.DISK_FULL;
     }
     List<ShardStorage.NodeReport> nodes = storage.listNodes();
@@ -365,7 +371,7 @@ final class Leader {
                 .map(ShardStorage.NodeReport::name)
                 .toList(),
             backup.isBlocked() || backup.isProofOverdue()),
-        null,
+        growthLimit.getMinSpareRatio(),
         tail.getPosition());
   }
 

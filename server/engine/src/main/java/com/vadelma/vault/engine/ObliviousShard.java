@@ -132,7 +132,8 @@ public final class ObliviousShard implements Shard {
         findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
             0, 0, MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
-        null,
+        new ShardStatus.ExtentRange(
+            directory.getOldestPlannedCounter(), directory.getCounterAtLastUse()),
         leader == null ? null : leader.getStatus());
   }
 

@@ -19,6 +19,7 @@ import com.vadelma.vault.shard.api.CacheMemory;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.storage.StorageEnvironment;
 import com.vadelma.vault.storage.StorageMetrics;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
@@ -53,13 +54,13 @@ final class ShardFixture {
 
   final VirtualScheduler scheduler = new VirtualScheduler();
   final MemoryProviders providers = new MemoryProviders(scheduler);
-  final Membership membership;
   final Map<ShardMetrics.Counter, Long> counts = new EnumMap<>(ShardMetrics.Counter.class);
 
   /** The body of each record's last acknowledged store. */
   final Map<Integer, byte[]> expectedBodies = new HashMap<>();
 
   Keyring keyring;
+  Membership membership;
   ObliviousShard shard;
   Consumer<Command> proposalListener = _ -> {};
   IntConsumer entrySizeListener = _ -> {};
@@ -165,6 +166,12 @@ final class ShardFixture {
     shard.stopLeading();
     shard = replica;
     startLeading();
+  }
+
+  ShardStatus getStatus() {
+    var status = shard.getStatus();
+    runUntil(status::isDone);
+    return status.join();
   }
 
   long getCount(ShardMetrics.Counter counter) {

@@ -20,6 +20,8 @@ import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.ProviderContacts;
 import com.vadelma.vault.storage.nodes.ProviderHealth;
 import com.vadelma.vault.storage.nodes.StorageNode;
+import com.vadelma.vault.storage.repair.ProviderSpace;
+import com.vadelma.vault.storage.repair.RepairSelector;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -259,6 +261,14 @@ public final class ShardStorage {
   /** Visits every extent, and counts those with a column that is incomplete or out of service. */
   public int countDegradedExtents() {
     return inventory.countDegradedExtents();
+  }
+
+  public RepairSelector createRepairSelector() {
+    return new RepairSelector(table, health, host);
+  }
+
+  public ProviderSpace measureSpace(int provider) {
+    return ProviderSpace.measure(table, provider);
   }
 
   private final class NodeListener implements NodeTable.Listener {

@@ -46,6 +46,7 @@ public final class LogEntryCodec {
   private static final int START_REFRESH = 11;
   private static final int CONFIRM_BACKUP = 12;
   private static final int SET_DAMAGE = 13;
+  private static final int START_REPAIR = 14;
   private static final int ADVANCE_HANDOVER = 32;
   private static final int ACTIVATE_SHARD = 33;
   private static final int IMPORT_RESULT = 34;
@@ -124,6 +125,7 @@ public final class LogEntryCodec {
               MAX_NAME_BYTES * finish.names().size()
                   + computeMaxBytes(finish.layouts())
                   + DamageCodec.computeMaxBytes(finish.damage());
+          case Command.StartRepair repair -> Long.BYTES * repair.arrayCounters().length;
           case Command.Create _,
               Command.CloseLog _,
               Command.AbortUpload _,
@@ -207,6 +209,10 @@ public final class LogEntryCodec {
         output.writeVersion(abort.version());
       }
       case Command.StartRefresh _ -> output.writeByte(START_REFRESH);
+      case Command.StartRepair repair -> {
+        output.writeByte(START_REPAIR);
+        output.writeLongs(repair.arrayCounters());
+      }
       case Command.ConfirmBackup confirm -> {
         output.writeByte(CONFIRM_BACKUP);
         output.writeNumber(confirm.position());
@@ -302,6 +308,7 @@ public final class LogEntryCodec {
       case CLOSE_LOG -> new Command.CloseLog(input.readName());
       case ABORT_UPLOAD -> new Command.AbortUpload(input.readVersion());
       case START_REFRESH -> new Command.StartRefresh();
+      case START_REPAIR -> new Command.StartRepair(input.readLongs());
       case CONFIRM_BACKUP ->
           new Command.ConfirmBackup(input.readNumber(), input.readInt(), input.readNumber());
       case ADVANCE_HANDOVER ->

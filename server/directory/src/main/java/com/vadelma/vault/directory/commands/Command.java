@@ -21,6 +21,15 @@ public sealed interface Command {
   /** The length of each seed. */
   int SEED_BYTES = 32;
 
+  /** Write-only rounds do not count, because a refresh takes them itself. */
+  default boolean isCausedByClient() {
+    return switch (this) {
+      case Round round -> round.readingStepCount() > 0;
+      case AppendLog _, Delete _, AbortUpload _, SplitCommand _ -> true;
+      default -> false;
+    };
+  }
+
   /**
    * Fixes the format of an empty shard, and starts the refresh that writes its first arrays.
    *
@@ -109,6 +118,12 @@ public sealed interface Command {
    * again, except that of the creation, during which the command is rejected.
    */
   record StartRefresh() implements Command {}
+
+  /**
+   * Like {@link StartRefresh}, but skips each partition above level 0 that has none of the arrays
+   * with {@code arrayCounters}. It is rejected during a refresh.
+   */
+  record StartRepair(long[] arrayCounters) implements Command {}
 
   /**
    * Tells all replicas that the backup at the providers is complete up to {@code position}, and

@@ -14,21 +14,33 @@ public final class ExtentRegistry {
   private final TreeMap<Long, Integer> countByMillis = new TreeMap<>();
   private final TreeMap<Integer, Integer> countByKeyGeneration = new TreeMap<>();
   private long nextCounter;
+  private long counterAtLastUse;
 
-  /** A name, and the directory's clock when its contents were planned. */
-  private record Entry(ExtentName name, long plannedMillis) {}
+  /**
+   * A name, and the counter and the directory's clock as of which its contents count as planned.
+   */
+  private record Entry(ExtentName name, long plannedCounter, long plannedMillis) {}
 
   public ExtentName createName(long epoch, int keyGeneration, long clockMillis) {
     var name = new ExtentName(epoch, nextCounter++, keyGeneration);
-    addEntry(new Entry(name, clockMillis));
+    addEntry(new Entry(name, name.counter(), clockMillis));
     return name;
   }
 
-  /** Releases {@code name} for a new one of the same age, since its pad seed stays in use. */
+  /**
+   * Releases {@code name} for a new one of the same age, since its contents and its pad seed stay
+   * the same. The names between the two get that age too. So {@link #getOldestPlannedCounter}
+   * passes the plan only when it passes every attempt, of which providers may hold orphans.
+   */
   public ExtentName replaceName(ExtentName name, long epoch, int keyGeneration) {
-    long plannedMillis = entryByCounter.get(name.counter()).plannedMillis();
+    Entry replaced = entryByCounter.get(name.counter());
     releaseName(name);
-    return createName(epoch, keyGeneration, plannedMillis);
+    ExtentName replacement = createName(epoch, keyGeneration, replaced.plannedMillis());
+    for (Entry later : new ArrayList<>(entryByCounter.tailMap(name.counter()).values())) {
+      releaseName(later.name());
+      addEntry(new Entry(later.name(), replaced.plannedCounter(), replaced.plannedMillis()));
+    }
+    return replacement;
   }
 
   public void releaseName(ExtentName name) {
@@ -64,6 +76,22 @@ public final class ExtentRegistry {
     return entryByCounter.isEmpty() ? nextCounter : entryByCounter.firstLongKey();
   }
 
+  /** Returns a counter below which every plan has been released, with all its attempts. */
+  public long getOldestPlannedCounter() {
+    return entryByCounter.isEmpty()
+        ? nextCounter
+        : entryByCounter.get(entryByCounter.firstLongKey()).plannedCounter();
+  }
+
+  /** Records a command that may have made data dead, or that leads to the use of a pad seed. */
+  public void recordUse() {
+    counterAtLastUse = nextCounter;
+  }
+
+  public long getCounterAtLastUse() {
+    return counterAtLastUse;
+  }
+
   public long getOldestAgeMillis(long clockMillis) {
     return countByMillis.isEmpty() ? 0 : clockMillis - countByMillis.firstKey();
   }
@@ -74,12 +102,15 @@ public final class ExtentRegistry {
 
   public Snapshot createSnapshot() {
     long frozenCounter = nextCounter;
+    long frozenUseCounter = counterAtLastUse;
     var entries = new ArrayList<>(entryByCounter.values());
     return output -> {
       output.writeLong(frozenCounter);
+      output.writeLong(frozenUseCounter);
       output.writeInt(entries.size());
       for (Entry entry : entries) {
         ExtentStreams.writeName(output, entry.name());
+        output.writeLong(entry.plannedCounter());
         output.writeLong(entry.plannedMillis());
       }
     };
@@ -87,8 +118,9 @@ public final class ExtentRegistry {
 
   public void readSnapshot(DataInputStream input) throws IOException {
     nextCounter = input.readLong();
+    counterAtLastUse = input.readLong();
     for (int count = input.readInt(); count > 0; count--) {
-      addEntry(new Entry(ExtentStreams.readName(input), input.readLong()));
+      addEntry(new Entry(ExtentStreams.readName(input), input.readLong(), input.readLong()));
     }
   }
 }

@@ -36,7 +36,7 @@ public final class JobSchedule {
   /** By share index. */
   private final List<ProviderSchedule> schedules = new ArrayList<>();
 
-  private final RefreshCursor refresh = new RefreshCursor(schedules);
+  private final RefreshCursor refresh;
   private final List<Job> jobs = new ArrayList<>();
   private long nextJobId;
   private boolean isCreated;
@@ -51,6 +51,7 @@ public final class JobSchedule {
     this.blocks = blocks;
     this.arrays = arrays;
     this.window = window;
+    refresh = new RefreshCursor(schedules, arrays);
     for (int shareIndex = 0; shareIndex < Addresses.PROVIDER_COUNT; shareIndex++) {
       schedules.add(new ProviderSchedule(shareIndex == 0, sizes));
     }
@@ -143,6 +144,10 @@ public final class JobSchedule {
 
   public void startRefresh() {
     refresh.restart();
+  }
+
+  public void startRepair(long[] arrayCounters) {
+    refresh.restartAsRepair(arrayCounters);
   }
 
   /**

@@ -8,12 +8,33 @@ import com.vadelma.vault.directory.schedule.JobSchedule;
 import com.vadelma.vault.directory.schedule.PlannedJob;
 import java.util.List;
 
-/** Applies the commands that plan, retry and finish jobs. */
+/** Applies the commands that start a refresh, and that plan, retry and finish jobs. */
 final class JobApplier {
   private JobApplier() {}
 
   static boolean isRefreshJobDue(Tables tables) {
     return tables.jobs.isRefreshJobDue() && !tables.log.hasDirtyBlockBeforeRefresh();
+  }
+
+  static boolean applyStartRefresh(Tables tables) {
+    if (!tables.jobs.isCreated()) {
+      return false;
+    }
+    tables.jobs.startRefresh();
+    tables.log.startRefresh();
+    tables.damage.startRefresh();
+    tables.releaseExtents();
+    return true;
+  }
+
+  static boolean applyStartRepair(Tables tables, long[] arrayCounters) {
+    if (tables.jobs.isRefreshing()) {
+      return false;
+    }
+    tables.jobs.startRepair(arrayCounters);
+    tables.log.startRefresh();
+    tables.releaseExtents();
+    return true;
   }
 
   static CommandResult applyPlan(Tables tables, Command.Plan plan, long epoch, long clockMillis) {

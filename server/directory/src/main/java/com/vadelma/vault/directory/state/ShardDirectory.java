@@ -168,7 +168,10 @@ public final class ShardDirectory {
     tables.savedResults.expireResults(clockMillis);
     if (beginsEpoch) {
       epoch = entry.epoch();
-      tables.records.listUploadVersions().forEach(createWriteApplier()::abortUpload);
+      for (long version : tables.records.listUploadVersions()) {
+        createWriteApplier().abortUpload(version);
+        tables.names.recordUse();
+      }
       tables.log.closeAllExtents();
       updateLogOffsets();
       tables.releaseExtents();
@@ -178,6 +181,9 @@ public final class ShardDirectory {
           hasFormat || command instanceof Command.Create
               ? applyCommand(command)
               : CommandResult.REJECTED;
+      if (command.isCausedByClient() && !(result instanceof CommandResult.Rejected)) {
+        tables.names.recordUse();
+      }
       updateLogOffsets();
       onResult.accept(result);
     }
@@ -206,7 +212,9 @@ public final class ShardDirectory {
       case Command.CloseLog(ExtentName extent) -> toResult(applyCloseLog(extent));
       case Command.AbortUpload(long version) -> toResult(createWriteApplier().abortUpload(version));
       case Command.SetDamage damage -> toResult(DamageApplier.applySetDamage(tables, damage));
-      case Command.StartRefresh _ -> toResult(applyStartRefresh());
+      case Command.StartRefresh _ -> toResult(JobApplier.applyStartRefresh(tables));
+      case Command.StartRepair(long[] arrayCounters) ->
+          toResult(JobApplier.applyStartRepair(tables, arrayCounters));
       case Command.ConfirmBackup _ -> CommandResult.APPLIED;
       case Command.AdvanceHandover(Handover handover, Handover.State state) ->
           toResult(ownership.advanceHandover(handover, state));
@@ -264,17 +272,6 @@ public final class ShardDirectory {
     if (!tables.log.closeExtent(extent)) {
       return false;
     }
-    tables.releaseExtents();
-    return true;
-  }
-
-  private boolean applyStartRefresh() {
-    if (!isCreated()) {
-      return false;
-    }
-    tables.jobs.startRefresh();
-    tables.log.startRefresh();
-    tables.damage.startRefresh();
     tables.releaseExtents();
     return true;
   }
@@ -518,6 +515,19 @@ public final class ShardDirectory {
   /** Returns the lowest counter of a referenced name, or else the next counter. */
   public long getOldestExtentCounter() {
     return tables.names.getOldestCounter();
+  }
+
+  /** Returns a counter below which every plan has been released, with all its attempts. */
+  public long getOldestPlannedCounter() {
+    return tables.names.getOldestPlannedCounter();
+  }
+
+  /**
+   * Returns the next counter as of the last command that a client caused. No extent that was
+   * planned since holds dead data.
+   */
+  public long getCounterAtLastUse() {
+    return tables.names.getCounterAtLastUse();
   }
 
   /** Returns the directory's time since the oldest referenced extent was planned, or 0. */

@@ -69,6 +69,7 @@ class LogEntryCodecTest {
         createFinish(new JobDamage(5, List.of(REFERENCE, REFERENCE), List.of(REFERENCE))),
         new Command.SetDamage(new SlotId(1, 2, 3), DamagedSlot.State.ABANDONED),
         new Command.StartRefresh(),
+        new Command.StartRepair(new long[] {7, 1L << 39}),
         new Command.ConfirmBackup(1L << 40, 2, 1L << 39),
         new Command.AdvanceHandover(new Handover(4, new HashClass(1, 8)), Handover.State.FROZEN),
         new Command.ActivateShard(),

@@ -324,4 +324,28 @@ class JobCommandsTest {
     assertThat(setDamage(getSlot.apply(4096), DamagedSlot.State.MISSING))
         .isEqualTo(CommandResult.APPLIED);
   }
+
+  /** A provider may hold an orphan of each attempt, with the shares that were live at the plan. */
+  @Test
+  void oldestPlannedCounterPassesARetriedPlanOnlyWithAllItsAttempts() {
+    driver.createShard(0, 0);
+    while (!directory.isJobDue(0)) {
+      driver.takeRound(0, 8);
+    }
+    PlannedJob job = driver.planJob(0);
+    long plannedCounter = job.listNames().getFirst().counter();
+    ExtentName laterLog = driver.openLog();
+    driver.applyCommand(new Command.RetryJob(job.id(), 0));
+    driver.applyCommand(new Command.RetryJob(job.id(), 0));
+    while (directory.getOldestExtentCounter() < laterLog.counter()
+        || directory.isReferenced(laterLog.epoch(), laterLog.counter() + 2)) {
+      driver.takeRound(0, 256);
+      driver.runJobs();
+    }
+    ShardDirectory loaded = ShardDriver.loadSnapshot(directory.createSnapshot());
+    assertThat(loaded.getOldestPlannedCounter()).isEqualTo(plannedCounter);
+
+    driver.applyCommand(new Command.CloseLog(laterLog));
+    assertThat(directory.getOldestPlannedCounter()).isGreaterThan(laterLog.counter() + 2);
+  }
 }

@@ -37,6 +37,10 @@ final class LogExtentSupply {
   private final List<OpenLogExtent> spares = new ArrayList<>();
 
   private int openingCount;
+
+  /** The first of the extents that are being opened, which a refresh will close. */
+  private int supersededCount;
+
   private int nextClosingProvider;
   private int targetCount = MIN_SPARE_EXTENTS;
   private long lastTakeNanos;
@@ -58,7 +62,9 @@ final class LogExtentSupply {
   /** Opens the missing extents, and returns whether there were any. */
   boolean openExtents() {
     boolean hasOpened = false;
-    while (spares.size() + openingCount < targetCount && storage.isWritable() && tryOpenExtent()) {
+    while (spares.size() + openingCount - supersededCount < targetCount
+        && storage.isWritable()
+        && tryOpenExtent()) {
       hasOpened = true;
     }
     return hasOpened;
@@ -87,6 +93,10 @@ final class LogExtentSupply {
 
   private void writePads(LogExtent extent) {
     openingCount--;
+    if (supersededCount > 0) {
+      supersededCount--;
+      return;
+    }
     var open = new OpenLogExtent(extent);
     spares.add(open);
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
@@ -156,6 +166,11 @@ final class LogExtentSupply {
       }
       closeExtent(open);
     }
+  }
+
+  void closeSpareExtents() {
+    List.copyOf(spares).forEach(this::closeExtent);
+    supersededCount = openingCount;
   }
 
   /** Must follow the proposal of the extent's last batch. */

@@ -214,6 +214,22 @@ public final class WriteAheadLog {
   }
 
   /**
+   * Must precede the proposal of a refresh, which closes all extents in the directory. The stores
+   * of the sent batches wait for a new extent.
+   */
+  public void closeAllExtents() {
+    sentBatches.forEach(batch -> supply.closeExtent(batch.extent));
+    if (current != null) {
+      supply.closeExtent(current);
+      current = null;
+    }
+    supply.closeSpareExtents();
+    if (!sentBatches.isEmpty()) {
+      failSentBatches();
+    }
+  }
+
+  /**
    * Makes the batches that are on their way take a log entry of their own once they are durable.
    */
   public void markBatchesLate() {

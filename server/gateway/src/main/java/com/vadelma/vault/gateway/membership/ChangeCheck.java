@@ -18,10 +18,6 @@ record ChangeCheck(ClusterReport report, NodeProbe probe, GatewayConfig config) 
    * refused.
    */
   List<String> listObstacles(List<MembershipChange> steps, Membership target) {
-    List<String> drainObstacles = new EngineLimits(config).listDrainObstacles(target);
-    if (!drainObstacles.isEmpty()) {
-      return drainObstacles;
-    }
     // A malformed step is refused before any of its addresses is probed.
     List<String> obstacles = MembershipChange.listPlanObstacles(steps, config.replicaCount());
     if (!obstacles.isEmpty()) {

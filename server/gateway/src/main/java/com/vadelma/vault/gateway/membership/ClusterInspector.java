@@ -106,11 +106,6 @@ final class ClusterInspector {
    * lock, so that no report waits for a listing.
    */
   void advanceErasureTime() {
-    Optional<String> obstacle = new EngineLimits(config).findErasureObstacle();
-    if (obstacle.isPresent()) {
-      erasureTracker.setObstacle(obstacle.get());
-      return;
-    }
     lastObservation.ifPresentOrElse(
         erasureTracker::addObservation, () -> erasureTracker.onOutage(lastRetainingShards));
   }

@@ -85,9 +85,13 @@ final class ErasureTracker {
   /**
    * A sample whose extents are released and whose partitions are truncated.
    *
+   * @param releasedNumbers each shard's oldest extent number when that was observed
    * @param tokensAfterDeletion by the name of each node that lists none of the sample's extents
    */
-  private record Candidate(Sample sample, Map<String, Response.Labels> tokensAfterDeletion) {}
+  private record Candidate(
+      Sample sample,
+      List<Long> releasedNumbers,
+      Map<String, Response.Labels> tokensAfterDeletion) {}
 
   private final Path file;
   private final long deadlineSeconds;
@@ -144,11 +148,6 @@ final class ErasureTracker {
             ? "a shard is out of service, being split or not upgraded"
             : "shards %s may retain records that a finished split moved; check their quarantined pages, and that their children serve"
                 .formatted(retainingShards);
-  }
-
-  /** Records why no {@link Observation} can be made. */
-  void setObstacle(String reason) {
-    obstacle = reason;
   }
 
   /** Blocks while it queries the storage members. */
@@ -222,7 +221,11 @@ final class ErasureTracker {
             "PostgreSQL servers %s have not truncated a partition; check for long transactions and shares without counts"
                 .formatted(servers);
       } else {
-        candidate = new Candidate(sample, new HashMap<>());
+        candidate =
+            new Candidate(
+                sample,
+                observation.rangesByShard().stream().map(ExtentRange::oldestNumber).toList(),
+                new HashMap<>());
         return;
       }
     }
@@ -261,6 +264,7 @@ final class ErasureTracker {
             node,
             incarnation,
             pending.sample().nextExtentNumbers(),
+            pending.releasedNumbers(),
             pending.sample().backupPositions());
     if (node.kind() == StorageKind.POSTGRESQL) {
       // Its partitions are truncated, but the load of a dump can bring an extent back.

@@ -44,6 +44,7 @@ public record ShardStatus(
    * The numbers of the shard's extents.
    *
    * @param oldestNumber every extent with a lower number is released
+   * @param nextNumber all data that is dead lies in extents with lower numbers
    */
   public record ExtentRange(long oldestNumber, long nextNumber) {
     public static ExtentRange of(PageTable pages) {

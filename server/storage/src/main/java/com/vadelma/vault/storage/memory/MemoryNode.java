@@ -33,6 +33,7 @@ public final class MemoryNode {
   private final Map<Label, StoredExtent> extents = new LinkedHashMap<>();
   private long incarnation = 1;
   private long usedBytes;
+  private long capacityBytes = 1L << 40;
   private boolean isLowOnSpace;
   private Predicate<Request> rejectedRequests = _ -> false;
   private Predicate<Label> missingItems = _ -> false;
@@ -59,6 +60,11 @@ public final class MemoryNode {
     if (!keepsData) {
       List.copyOf(extents.keySet()).forEach(this::deleteExtent);
     }
+  }
+
+  /** Sets the capacity that the node reports, and does not enforce. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
   }
 
   public void setLowOnSpace(boolean isLowOnSpace) {
@@ -132,7 +138,8 @@ public final class MemoryNode {
   }
 
   private Response.NodeState getState() {
-    return new Response.NodeState(incarnation, isLowOnSpace, usedBytes, 0);
+    return new Response.NodeState(
+        incarnation, isLowOnSpace, usedBytes, Math.max(0, capacityBytes - usedBytes));
   }
 
   private byte @Nullable [] readItem(Label label) {

@@ -3,6 +3,7 @@ package com.vadelma.vault.storage.nodes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.NodeSpace;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.TrafficClass;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -51,6 +52,7 @@ public final class StorageNode {
   private final long[] endedGetNumbers = new long[TrafficClass.values().length];
 
   private int extentCount;
+  private boolean losesPieces;
   private LongSet lackedCounters = LongSet.of();
 
   StorageNode(StorageMember member, boolean isVerified, long nowNanos) {
@@ -118,6 +120,27 @@ public final class StorageNode {
 
   public void setLackedArrays(LongSet counters) {
     lackedCounters = counters;
+  }
+
+  /** Returns whether the node may take new extents. */
+  public boolean isEligible() {
+    return isEligible;
+  }
+
+  /** Returns whether the node's pieces have had to be repaired again and again. */
+  boolean losesPieces() {
+    return losesPieces;
+  }
+
+  public void setLosesPieces(boolean losesPieces) {
+    this.losesPieces = losesPieces;
+  }
+
+  /** Returns what the node last reported, or zeros. */
+  public NodeSpace getSpace() {
+    return state == null
+        ? new NodeSpace(0, 0)
+        : new NodeSpace(state.usedBytes(), state.spareBytes());
   }
 
   public boolean isLowOnSpace() {

@@ -1,0 +1,140 @@
+package com.vadelma.vault.engine.refresh;
+
+import static com.vadelma.vault.directory.extents.StoredArray.SHARE_BYTES;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.RecordCipher;
+import com.vadelma.vault.crypto.SlotCipher;
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.records.RecordEntry;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.storage.ShardStorage;
+import com.vadelma.vault.storage.repair.ProviderSpace;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses stores that add blocks once the arrays for the present blocks would fill 80% of a
+ * provider. Arrays reach that size only at their next job, and a job that finds no space stops the
+ * shard. Overwrites need no more space, and the rest is for refreshes and for the loss of a node.
+ */
+public final class GrowthLimit {
+  private static final double MAX_USED_FRACTION = 0.8;
+
+  // A provider's slots under load, per block and per step of the eviction period. A pad provider
+  // also has dummy_ratio slots per block. journal/engine-refresh.md derives the values.
+  private static final double SLOTS_PER_BLOCK = 1.2;
+  private static final double CLOSING_SLOTS_PER_PERIOD_STEP = 33;
+  private static final double LOG_SLOTS_PER_PERIOD_STEP = 3;
+
+  /** For the lag, and the margins of small arrays. */
+  private static final int FIXED_SLOTS = 40_000;
+
+  private static final int FIXED_LOG_SLOTS = 2 * LogExtent.CELL_COUNT;
+  private static final int SPARE_LOG_PADS = 6 * LogExtent.CELL_COUNT;
+  private static final int SLOT_BYTES = SHARE_BYTES + SlotCipher.OVERHEAD_BYTES;
+
+  /** Keeps the stores that are admitted together from raising the highest block count. */
+  private static final double REUSABLE_FRACTION = 0.95;
+
+  private final ShardDirectory directory;
+  private final ShardStorage storage;
+  private final IntSupplier shardCount;
+  private double minSpareRatio = 1 / MAX_USED_FRACTION - 1;
+  private boolean hasSpace = true;
+
+  /** The arrays have had room for this many blocks, so deletes make room for stores at once. */
+  private int highestBlockCount;
+
+  public GrowthLimit(ShardDirectory directory, ShardStorage storage, IntSupplier shardCount) {
+    this.directory = directory;
+    this.storage = storage;
+    this.shardCount = shardCount;
+  }
+
+  /** Visits every array. It assumes that all shards have as much growth ahead as this one. */
+  public void updateLimit() {
+    Command.Create format = directory.getFormat();
+    if (format == null) {
+      return;
+    }
+    long[] storedBytes = countStoredBytes();
+    highestBlockCount = Math.max(highestBlockCount, directory.getBlockCount());
+    double maxGrowth = 0;
+    hasSpace = true;
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      double shardBytes =
+          Math.max(0, estimateBytes(format, provider) - (double) storedBytes[provider]);
+      ProviderSpace space = storage.measureSpace(provider);
+      double pendingBytes =
+          shardBytes * space.expansion() * shardCount.getAsInt() + space.incomingBytes();
+      double growth = space.usedBytes() > 0 ? pendingBytes / space.usedBytes() : 0;
+      hasSpace &= space.spareRatio() >= computeSpareRatio(growth);
+      maxGrowth = Math.max(maxGrowth, growth);
+    }
+    minSpareRatio = computeSpareRatio(maxGrowth);
+  }
+
+  /** Returns the bytes of arrays and log pads by provider, before parity. */
+  private long[] countStoredBytes() {
+    long[] byteCounts = new long[Membership.PROVIDER_COUNT];
+    Consumer<StoredArray> addArray =
+        array ->
+            byteCounts[array.provider()] +=
+                (long) array.slotCount() * (array.valueBytes() + SlotCipher.OVERHEAD_BYTES);
+    directory.forEachArray(addArray);
+    for (LogExtent extent : directory.listLogExtents()) {
+      IntStream.range(0, Membership.PROVIDER_COUNT)
+          .filter(provider -> provider != extent.closingProvider())
+          .mapToObj(extent::getPadArray)
+          .forEach(addArray);
+    }
+    return byteCounts;
+  }
+
+  /** Returns what the present blocks take at {@code provider} in steady state, before parity. */
+  private double estimateBytes(Command.Create format, int provider) {
+    int blockCount = Math.max(directory.getPublicBlockCount(), directory.getBlockCount());
+    int period = directory.getEvictionPeriod();
+    int padSlotBytes = format.padBytes() + SlotCipher.OVERHEAD_BYTES;
+    double fixedLogBytes =
+        (double) FIXED_LOG_SLOTS * SLOT_BYTES + (double) SPARE_LOG_PADS * padSlotBytes;
+    double slotCount = SLOTS_PER_BLOCK * blockCount + FIXED_SLOTS;
+    if (provider == format.closingProvider()) {
+      return (slotCount + CLOSING_SLOTS_PER_PERIOD_STEP * period) * SLOT_BYTES + fixedLogBytes;
+    }
+    return (slotCount + format.dummyRatio() * blockCount) * padSlotBytes
+        + LOG_SLOTS_PER_PERIOD_STEP * period * SLOT_BYTES
+        + fixedLogBytes;
+  }
+
+  private static double computeSpareRatio(double growth) {
+    return (1 + growth) / MAX_USED_FRACTION - 1;
+  }
+
+  /** Returns spare bytes per used byte with which every provider admits all stores. */
+  public double getMinSpareRatio() {
+    return minSpareRatio;
+  }
+
+  public boolean admitsBlocks(int addedBlockCount) {
+    return hasSpace
+        || addedBlockCount <= 0
+        || directory.getBlockCount() + addedBlockCount <= REUSABLE_FRACTION * highestBlockCount;
+  }
+
+  public boolean admitsStore(Operation.Store store) {
+    if (hasSpace) {
+      return true;
+    }
+    RecordEntry previous = directory.findRecord(store.tag());
+    int byteCount =
+        RecordCipher.computeCiphertextBytes(store.id(), store.body(), store.mediaType());
+    return admitsBlocks(
+        Math.ceilDiv(byteCount, SHARE_BYTES) - (previous == null ? 0 : previous.blocks().length));
+  }
+}

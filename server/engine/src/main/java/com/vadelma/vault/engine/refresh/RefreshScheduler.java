@@ -1,0 +1,157 @@
+package com.vadelma.vault.engine.refresh;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.log.WriteAheadLog;
+import com.vadelma.vault.storage.ShardStorage;
+import com.vadelma.vault.storage.repair.RepairSelector;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a refresh for an erasure or a new key, and a repair for lost or misplaced pieces, one at a
+ * time. The directory then continues it under any leader. Providers already know each cause.
+ *
+ * <p>An array with a damaged slot outlives a refresh. So each cause needs a new event before it
+ * starts another, or a provider could keep a shard without requests writing.
+ */
+public final class RefreshScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(RefreshScheduler.class);
+  private static final long CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(500);
+
+  /** On a shard in use, scheduled jobs replace most extents that lack a piece without a repair. */
+  private static final long IDLE_LACKING_NANOS = SECONDS.toNanos(1);
+
+  private final LeaderContext context;
+  private final ShardDirectory directory;
+  private final Proposer proposer;
+  private final ShardStorage storage;
+  private final WriteAheadLog log;
+  private final BooleanSupplier isInUse;
+  private final RepairSelector repairs;
+  private boolean isProposed;
+
+  /** Allows one refresh for returned slots per period of use, since a provider causes them. */
+  private boolean mayReleaseKeptExtents = true;
+
+  // As of the start of this leader's last refresh.
+  private long refreshedCounter = -1;
+  private long refreshedMillis;
+  private int refreshedKeyGeneration;
+
+  /** {@code isInUse} tells whether clients have sent requests lately. */
+  public RefreshScheduler(
+      LeaderContext context,
+      Proposer proposer,
+      ShardStorage storage,
+      WriteAheadLog log,
+      BooleanSupplier isInUse) {
+    this.context = context;
+    this.proposer = proposer;
+    this.storage = storage;
+    this.log = log;
+    this.isInUse = isInUse;
+    directory = context.directory;
+    repairs = storage.createRepairSelector();
+  }
+
+  public void start() {
+    context.schedulePeriodically(CHECK_PERIOD_NANOS, this::startDueRefresh);
+  }
+
+  private void startDueRefresh() {
+    repairs.scanExtents();
+    mayReleaseKeptExtents |= isInUse.getAsBoolean();
+    if (isProposed
+        || directory.isRefreshing()
+        || !storage.isWritable()
+        || !storage.hasCheckedProviders()) {
+      return;
+    }
+    long replacementNanos = SECONDS.toNanos(context.settings.nodeReplacementSeconds());
+    if (isErasureDue()) {
+      proposeRefresh("the erasure deadline");
+    } else if (isKeyOutdated()) {
+      proposeRefresh("a new key generation");
+    } else if (mayReleaseKeptExtents && isBlockedByReturnedSlot()) {
+      mayReleaseKeptExtents = false;
+      proposeRefresh("damaged slots that have returned");
+    } else {
+      long lackingNanos = isInUse.getAsBoolean() ? replacementNanos : IDLE_LACKING_NANOS;
+      proposeRepair(repairs.takeDueExtents(replacementNanos, lackingNanos));
+    }
+  }
+
+  /** The other half of the deadline is for the refresh, the deletions and the nodes' erasure. */
+  private boolean isErasureDue() {
+    return hasExpiredExtent()
+        && directory.getCounterAtLastUse() >= refreshedCounter
+        && (refreshedCounter < 0
+            || directory.getClockMillis() - refreshedMillis >= getDeadlineMillis() / 4);
+  }
+
+  private boolean hasExpiredExtent() {
+    return directory.getOldestPlannedCounter() < directory.getCounterAtLastUse()
+        && directory.getOldestExtentAgeMillis() >= getDeadlineMillis() / 2;
+  }
+
+  private long getDeadlineMillis() {
+    return SECONDS.toMillis(context.settings.erasureDeadlineSeconds());
+  }
+
+  /**
+   * A returned slot keeps its extent until a later refresh, or for steps that only clients cause.
+   */
+  private boolean isBlockedByReturnedSlot() {
+    return directory.getDamagedSlotCount() > 0
+        && !isInUse.getAsBoolean()
+        && (hasExpiredExtent()
+            || directory.getOldestKeyGeneration() < context.getKeyring().getCurrentGeneration())
+        && directory.listDamagedSlots().stream()
+            .noneMatch(slot -> slot.state() == DamagedSlot.State.MISSING);
+  }
+
+  private boolean isKeyOutdated() {
+    int generation = context.getKeyring().getCurrentGeneration();
+    return directory.getOldestKeyGeneration() < generation && refreshedKeyGeneration < generation;
+  }
+
+  private void proposeRefresh(String cause) {
+    LOG.info("shard {}: rewriting all extents because of {}", context.shard, cause);
+    refreshedKeyGeneration = context.getKeyring().getCurrentGeneration();
+    proposeStart(
+        new Command.StartRefresh(),
+        () -> {
+          refreshedMillis = directory.getClockMillis();
+          refreshedCounter = directory.getNextExtentCounter();
+        });
+  }
+
+  private void proposeRepair(long[] counters) {
+    if (counters.length > 0) {
+      LOG.info(
+          "shard {}: rewriting {} extents that lack a piece or must move",
+          context.shard,
+          counters.length);
+      proposeStart(new Command.StartRepair(counters), () -> {});
+    }
+  }
+
+  private void proposeStart(Command command, Runnable onApplied) {
+    isProposed = true;
+    log.closeAllExtents();
+    proposer.enqueueCommand(
+        command,
+        _ -> {
+          isProposed = false;
+          onApplied.run();
+        });
+  }
+}

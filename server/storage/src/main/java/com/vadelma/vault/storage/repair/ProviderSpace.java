@@ -1,0 +1,41 @@
+package com.vadelma.vault.storage.repair;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.NodeSpace;
+import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.storage.nodes.NodeTable;
+import com.vadelma.vault.storage.nodes.Placement;
+import com.vadelma.vault.storage.nodes.StorageNode;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * One provider's space, by the latest reports of the nodes that can take new extents.
+ *
+ * @param usedBytes by all shards; 0 if the nodes cannot tell
+ * @param spareRatio the usable spare bytes per used byte; infinite if the nodes cannot tell
+ * @param incomingBytes what draining nodes hold, and will move to the others
+ * @param expansion the stored bytes of a new array per byte before parity
+ */
+public record ProviderSpace(
+    double usedBytes, double spareRatio, double incomingBytes, double expansion) {
+  public static ProviderSpace measure(NodeTable table, int provider) {
+    var spaces = new LinkedHashMap<StorageMember, NodeSpace>();
+    double incomingBytes = 0;
+    for (StorageNode node : table.getNodes(provider)) {
+      if (!node.isEligible()) {
+        incomingBytes += (double) node.getSpace().usedBytes();
+      } else if (node.isReachable()) {
+        spaces.put(node.getMember(), node.getSpace());
+      }
+    }
+    List<StorageMember> activeNodes = table.getMembership().listActiveNodes(provider);
+    int width = Placement.computeWidth(activeNodes);
+    int nodeCount = activeNodes.getFirst().kind().getReplicaCount(width);
+    return new ProviderSpace(
+        spaces.values().stream().mapToDouble(NodeSpace::usedBytes).sum(),
+        NodeSpace.computeSpareRatio(spaces, new Redundancy(width, nodeCount)),
+        incomingBytes,
+        (double) nodeCount / width);
+  }
+}
