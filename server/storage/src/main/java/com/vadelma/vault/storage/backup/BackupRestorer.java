@@ -192,7 +192,7 @@ public final class BackupRestorer {
   private void reportGaps() {
     if (!missingGenerations.isEmpty()) {
       damage.add(
-          "a part of the backup is under the key generations %s, and the keyring has %s"
+          "a part of the backup is under the key generations %s, which are not among the keyring's generations %s"
               .formatted(missingGenerations, keyring.getGenerations()));
     }
     if (hasSecondHistory) {
