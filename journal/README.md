@@ -27,6 +27,8 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Planning and running jobs](engine-jobs.md)
 - [Erasure, key rotation, repair and full providers](engine-refresh.md)
 - [Pacing jobs, and the steps that unblock requests](engine-pacing.md)
+- [Continuing without bad slots](damaged-slots.md)
+- [The warm successor of the oblivious engine](warm-successor.md)
 
 ## What providers learn
 
