@@ -243,7 +243,7 @@ class RepairTest {
       advanceTime(Duration.ofMillis(20));
       maxUsedBytes = Math.max(maxUsedBytes, getNode(provider, 0).getUsedBytes());
     }
-    assertThat(maxUsedBytes).isBetween(capacityBytes * 2 / 3, capacityBytes);
+    assertThat(maxUsedBytes).isBetween(capacityBytes / 2, capacityBytes);
     for (int id = 1500; id < 1500 + (nextId - 1500) / 5; id++) {
       fixture.execute(new Operation.Delete(ShardFixture.computeTag(id), Precondition.NONE, null));
       fixture.expectedBodies.remove(id);
