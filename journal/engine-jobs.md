@@ -52,3 +52,5 @@ Each of 25 deliberate defects failed at least one test. Among them: reading only
 an inherited job without new names, and the second output of a split carrying the first one's values.
 
 A real cluster of 27 processes on three cores had 12 failed attempts among 1,400 jobs while it loaded 25,000 records, with no injected fault and no wrong answer. Failures were not logged then, so their cause is unknown.
+A later cluster of 15 processes, at the lowest priority on a machine with a load average of 600, logged 98 failures during its creation and an import, all for too few acknowledged puts. Every record was intact afterwards.
+Timeouts are the likely cause. The other candidate is a node connection's send queue of 16 MiB, which eight jobs with 2 MiB in flight each can fill. Neither was confirmed.
