@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * second of acknowledged stores. It knows a write's position by its idempotency key, so it checks
  * only the writes that have one.
  */
-final class RecoveryChecker {
+public final class RecoveryChecker {
   private static final long LOSS_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Map<RecordTag, List<Long>> committedVersions = new HashMap<>();
@@ -33,16 +34,21 @@ final class RecoveryChecker {
 
   private record Acknowledgement(Write write, long timeNanos) {}
 
-  void onCommandCommitted(Command command, Result result) {
-    if (result.repeated() || result.status() == Result.Status.PRECONDITION_FAILED) {
-      return;
+  /** {@code result} is that of a store or a delete of {@code tag}. */
+  public void onWriteCommitted(RecordTag tag, @Nullable IdempotencyKey key, Result result) {
+    if (result.changesRecord()) {
+      boolean isDelete = result.status() == Result.Status.DELETED;
+      writesByKey.put(key, addVersion(tag, isDelete ? Precondition.ABSENT : result.version()));
     }
+  }
+
+  void onCommandCommitted(Command command, Result result) {
     if (command instanceof Command.Store store) {
-      writesByKey.put(store.key(), addVersion(store.tag(), result.version()));
+      onWriteCommitted(store.tag(), store.key(), result);
     } else if (command instanceof Command.UnwrittenStore store) {
-      writesByKey.put(store.key(), addVersion(store.tag(), result.version()));
+      onWriteCommitted(store.tag(), store.key(), result);
     } else if (command instanceof Command.Delete delete) {
-      writesByKey.put(delete.key(), addVersion(delete.tag(), Precondition.ABSENT));
+      onWriteCommitted(delete.tag(), delete.key(), result);
     }
   }
 
@@ -52,7 +58,7 @@ final class RecoveryChecker {
     return new Write(tag, versions.size() - 1, version == Precondition.ABSENT);
   }
 
-  void onOperationAnswered(Operation operation, Outcome outcome, long nowNanos) {
+  public void onOperationAnswered(Operation operation, Outcome outcome, long nowNanos) {
     IdempotencyKey key =
         switch (operation) {
           case Operation.Store store when outcome instanceof Outcome.Stored ->
@@ -68,12 +74,20 @@ final class RecoveryChecker {
   }
 
   void checkRestoredDirectory(Directory restored) {
+    checkRestoredVersions(
+        tag -> {
+          RecordLocation location = restored.getRecords().findRecord(tag);
+          return location == null ? Precondition.ABSENT : location.version();
+        });
+  }
+
+  /** {@code findVersion} returns a record's restored version, or {@link Precondition#ABSENT}. */
+  public void checkRestoredVersions(ToLongFunction<RecordTag> findVersion) {
     long firstLostNanos = Long.MAX_VALUE;
     for (Acknowledgement acknowledgement : acknowledgements) {
       Write write = acknowledgement.write();
       List<Long> versions = committedVersions.getOrDefault(write.tag(), List.of());
-      RecordLocation location = restored.getRecords().findRecord(write.tag());
-      long version = location == null ? Precondition.ABSENT : location.version();
+      long version = findVersion.applyAsLong(write.tag());
       if (versions.lastIndexOf(version) < write.index()) {
         Invariant.RECOVERY_KEEPS_DELETES.check(!write.isDelete(), write::toString);
         firstLostNanos = Math.min(firstLostNanos, acknowledgement.timeNanos());

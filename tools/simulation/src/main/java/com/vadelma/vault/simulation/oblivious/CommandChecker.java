@@ -3,6 +3,7 @@ package com.vadelma.vault.simulation.oblivious;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.codec.LogEntryCodec;
@@ -20,6 +21,7 @@ import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.directory.tables.CompactTable;
 import com.vadelma.vault.simulation.Invariant;
+import com.vadelma.vault.simulation.RecoveryChecker;
 import com.vadelma.vault.simulation.SimulatedRaftLog;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -28,6 +30,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -38,6 +41,8 @@ import java.util.stream.IntStream;
 final class CommandChecker implements SimulatedRaftLog.Listener {
   private static final int COPY_QUORUM = 2;
 
+  final RecoveryChecker recovery = new RecoveryChecker();
+
   private final Supplier<Keyring> keyring;
   private final ExtentChecker extents;
   private final ContactChecker contacts;
@@ -47,7 +52,7 @@ final class CommandChecker implements SimulatedRaftLog.Listener {
   /** By name, the committed commands and writes that took effect, and the missed blocks. */
   private final Map<String, Long> counts = new TreeMap<>();
 
-  private final ShardDirectory directory = new ShardDirectory();
+  private ShardDirectory directory = new ShardDirectory();
 
   private long lastFinishedJobId = -1;
 
@@ -151,7 +156,16 @@ final class CommandChecker implements SimulatedRaftLog.Listener {
     addCount(command.getClass().getSimpleName(), 1);
     if (command instanceof Command.Finish finish) {
       lastFinishedJobId = finish.jobId();
+    } else if (command instanceof Command.Delete delete) {
+      recovery.onWriteCommitted(
+          delete.tag(), delete.key(), ((CommandResult.Deleted) result).result());
     } else if (command instanceof Command.AppendLog append) {
+      List<Result> results = ((CommandResult.Appended) result).results();
+      for (int index = 0; index < results.size(); index++) {
+        if (append.writes().get(index) instanceof LoggedWrite.Store store) {
+          recovery.onWriteCommitted(store.tag(), store.key(), results.get(index));
+        }
+      }
       append.writes().forEach(write -> addCount(write.getClass().getSimpleName(), 1));
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
         getUndeletedState(append.extent(), provider).isReadableWhole = true;
@@ -208,6 +222,18 @@ final class CommandChecker implements SimulatedRaftLog.Listener {
         .map(index -> round.getAddress(index / Addresses.TIER_COUNT, index % Addresses.TIER_COUNT))
         .filter(address -> address != Addresses.NONE)
         .toArray();
+  }
+
+  /** Continues with a directory from the backup, which must still have all its extents. */
+  void restartFrom(ShardDirectory recovered) {
+    directory = recovered;
+    lastFinishedJobId = -1;
+    addCount("recoveries", 1);
+    recovery.checkRestoredVersions(recovered::findVersion);
+    // The lost rounds' slots are unread again.
+    recovered.forEachArray(
+        array -> getUndeletedState(array.name(), array.provider()).selectedRanks.clear());
+    checkRetainedExtents();
   }
 
   /** Checks what a new leader reads, without relying on the directory's list of references. */

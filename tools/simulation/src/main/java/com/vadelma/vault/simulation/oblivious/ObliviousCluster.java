@@ -2,13 +2,21 @@ package com.vadelma.vault.simulation.oblivious;
 
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.backup.ShardRecovery;
 import com.vadelma.vault.history.Workload;
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.provider.StorageSettings;
 import com.vadelma.vault.simulation.EventQueue;
+import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.simulation.Scenario;
 import com.vadelma.vault.simulation.ShardCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -47,6 +55,29 @@ final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
 
   ShardDirectory getCommittedDirectory() {
     return commands.getDirectory();
+  }
+
+  /** Restores the directory from the providers, and restarts the crashed gateways from it. */
+  void recoverGateways() throws IOException {
+    StorageTransport transport = network.createTransport("recovery", createProcess());
+    ShardRecovery.RecoveredShard recovered =
+        ShardRecovery.recoverShard(
+            SHARD,
+            getKeyring(),
+            getMembership(),
+            (node, request, timeoutNanos, callback) -> {
+              List<Response> responses = new ArrayList<>();
+              transport.send(node, request, timeoutNanos, responses::add);
+              events.runUntil(timeoutNanos, () -> !responses.isEmpty());
+              callback.accept(responses.getFirst());
+            });
+    Invariant.RECOVERY_KEEPS_DELETES.check(
+        recovered.backup().damage().isEmpty(), recovered.backup().damage()::toString);
+    var checkpoint = new ByteArrayOutputStream();
+    recovered.state().captureCheckpoint().writeTo(checkpoint);
+    commands.restartFrom(recovered.state().directory());
+    log.restartFrom(checkpoint.toByteArray());
+    gateways.forEach(ObliviousGateway::start);
   }
 
   @Override

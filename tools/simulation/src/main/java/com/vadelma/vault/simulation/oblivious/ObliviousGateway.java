@@ -161,6 +161,8 @@ final class ObliviousGateway implements SimulatedReplica {
           if (operation instanceof Operation.Write && outcome instanceof Outcome.Refused) {
             cluster.contacts.onWriteRefused(name, operation.tag(), arrivalEventNumber);
           }
+          cluster.commands.recovery.onOperationAnswered(
+              operation, outcome, cluster.events.getNowNanos());
           callback.accept(outcome);
         });
   }

@@ -28,6 +28,7 @@ final class ObliviousScenarios {
         switch (random.nextInt(10)) {
           case 0 -> Scenario.Kind.NO_FAULTS;
           case 1 -> Scenario.Kind.PROVIDER_DATA_LOSS;
+          case 2, 3 -> Scenario.Kind.GATEWAY_DATA_LOSS;
           default -> Scenario.Kind.SURVIVABLE_FAULTS;
         };
     return drawScenario(kind, random);

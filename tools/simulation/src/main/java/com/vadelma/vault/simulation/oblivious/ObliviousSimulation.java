@@ -20,10 +20,13 @@ import com.vadelma.vault.simulation.Scenario;
 import com.vadelma.vault.simulation.SeedReport;
 import com.vadelma.vault.simulation.SimulatedClients;
 import com.vadelma.vault.simulation.SimulatedStorageNode;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -54,6 +57,7 @@ public final class ObliviousSimulation {
   private final InventoryChecker inventory;
   private SimulatedClients clients;
   private boolean hasLostSlots;
+  private long recoveryNanos;
 
   /** The records that were written during a lasting fault that stops the shard. */
   private List<String> unreadableIds = List.of();
@@ -106,6 +110,7 @@ public final class ObliviousSimulation {
   private boolean isImpossibleReadBack(Violation violation, boolean isRunComplete) {
     return violation.rule().equals(Rule.FINAL_READ_BACK.name())
         && (!isRunComplete
+            || violation.calls().getFirst().endNanos() <= recoveryNanos
             || unreadableIds.contains(violation.calls().getFirst().invocation().recordId()));
   }
 
@@ -177,6 +182,11 @@ public final class ObliviousSimulation {
       injector.endAllFaults();
       cluster.damager.endTemporaryDamage();
       cluster.log.setHeartbeatLossProbability(0);
+      if (cluster.scenario.kind() == Scenario.Kind.GATEWAY_DATA_LOSS
+          && recoveryNanos == 0
+          && cluster.getCommittedDirectory().getRecordCount() > 0) {
+        recoverFromBackup(injector);
+      }
     } else {
       cluster.events.runFor(EPISODE_NANOS);
     }
@@ -193,6 +203,25 @@ public final class ObliviousSimulation {
     checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
     waitForPlannedJobs();
     checkReplicas();
+  }
+
+  /** Loses all gateways at once, and recovers while one node lies. */
+  private void recoverFromBackup(FaultInjector injector) {
+    recorder.recordEvent("lose all gateways");
+    cluster.gateways.forEach(ObliviousGateway::crash);
+    clients.stopClients();
+    clients.stopRecording();
+    recoveryNanos = recorder.getElapsedNanos();
+    SimulatedStorageNode lyingNode = injector.startLyingNode();
+    try {
+      cluster.recoverGateways();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    lyingNode.setLies(Set.of());
+    checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "reading recovered records");
+    clients = new SimulatedClients(cluster, recorder, "recovered-r");
+    clients.startClients();
   }
 
   /** Cached records are served even if jobs have stopped, so the read-back does not show that. */

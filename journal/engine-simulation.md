@@ -1,0 +1,41 @@
+# The oblivious engine in the simulation
+
+**Problem.** The new engine had scripted fault tests, each with one fault and one replica. The paged engine's worst bugs
+had needed overlapping faults, which only the seeded simulation found.
+
+## Sharing the simulation
+
+| Option | Result |
+| --- | --- |
+| Copy the network, the Raft model, the nodes, the clients and the injector | 1,400 duplicated lines until the paged engine is deleted |
+| Use the memory nodes of `storage.memory` | No disk, so no torn write, loss of power or flipped bit |
+| Make those classes depend on an abstract `ShardCluster` (chosen) | No random number is drawn differently. 24 seeds of the paged engine have the same 4,556,347 events before and after. |
+
+The Raft model had no terms at followers. Now only the majority that elects a leader learns the term, and the previous
+leader votes last. So a deposed leader gets answers to its heartbeats from every member that may legally give one.
+
+## Controls
+
+The paged engine's controls are patches, which CI only checks for applying. While several people edited the new engine,
+patches would have broken within minutes. So the new controls wrap the engine's interfaces, and all 19 run in CI for 46
+CPU-seconds. They show that each checker can fail. They do not show that the faults reach a given line of the engine.
+
+One control changed the simulation. With jobs that never finished, a small shard passed: all its records stayed in the cache,
+and refusals for overload are allowed. A run now also waits for each planned job, and stores again after the faults.
+
+## Cost
+
+A seed takes about 8 CPU-seconds, and the paged engine's about 5. A shard in use writes constantly, for 10 s after its last
+request too, and a run puts about 1.2 GB. The profile is flat after AES, which has 30%. Rounds of 10 to 40 ms instead of 6, and
+seeded pads in two thirds of the seeds, keep that down.
+
+The first runs exhausted 8 GB of heap with four seeds. The disk kept two copies of each file, each timeout in the event
+queue kept its put's bytes, and every node had a disk image. Now the disk keeps one copy and an undo list.
+
+## Findings
+
+| Finding | Cause |
+| --- | --- |
+| A leader's thread spun, in 4 of the first 16 seeds | With four uncommitted log entries and queued commands, each poll expedited an entry, which requested the next poll. In virtual time that is a livelock. On a real clock it takes a core until an entry commits. Fixed in `Proposer.expediteLogEntry`. |
+| Replicas' checkpoints differed | No bug: the order of a hash table's rows depends on its history. The checker compares records, and a histogram of the bytes. |
+| An overwritten record was unreadable again after a permanent loss of slots | No bug: a lost dummy slot shows only when it is read, and a later block had bound it as its pad. So a loss at a pad provider can affect records that are stored up to one pad cycle after it. The run now waits for that cycle before it overwrites. |
