@@ -80,7 +80,7 @@ public final class SimulatedNetwork {
     blockedDirections.add(new Direction(sender, receiver));
   }
 
-  boolean areConnected(String first, String second) {
+  public boolean areConnected(String first, String second) {
     return !isBlocked(first, second) && !isBlocked(second, first);
   }
 

@@ -113,7 +113,7 @@ public final class SimulatedRaftLog {
   }
 
   /** Starts a new term, led by any member that reaches a majority. */
-  void electLeader() {
+  public void electLeader() {
     List<Member> candidates = members.stream().filter(this::reachesMajority).toList();
     if (candidates.isEmpty()) {
       return;

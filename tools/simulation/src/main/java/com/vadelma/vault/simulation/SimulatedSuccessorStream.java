@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Carries a leader's {@link WarmState} to its successor in virtual time, as a gateway does. */
-final class SimulatedSuccessorStream {
+public final class SimulatedSuccessorStream {
   private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final long IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
@@ -26,7 +26,7 @@ final class SimulatedSuccessorStream {
    * Creates a stream whose sender runs in {@code process}. {@code link} delivers each message and
    * each reply, and may delay or drop it. A late message of an earlier stream is still delivered.
    */
-  SimulatedSuccessorStream(
+  public SimulatedSuccessorStream(
       SimulatedProcess process,
       WarmState leader,
       Supplier<WarmState> successor,
@@ -39,11 +39,11 @@ final class SimulatedSuccessorStream {
     this.random = random;
   }
 
-  void start() {
+  public void start() {
     sendUpdate(random.nextLong(1, Long.MAX_VALUE), 0);
   }
 
-  void close() {
+  public void close() {
     isClosed = true;
   }
 

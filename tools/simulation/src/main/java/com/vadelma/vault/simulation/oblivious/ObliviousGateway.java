@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.consensus.WarmState;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.EngineEnvironment;
@@ -137,6 +138,10 @@ final class ObliviousGateway implements SimulatedReplica {
   @Override
   public boolean believesItLeads() {
     return current.member().believesItLeads();
+  }
+
+  WarmState getWarmState() {
+    return current.shard().getWarmState();
   }
 
   /** Returns the directory after applying every committed entry. */

@@ -40,6 +40,7 @@ public final class ObliviousSimulation {
   private static final int EPISODE_COUNT = 3;
   private static final long EPISODE_NANOS = SECONDS.toNanos(4);
   private static final long SERVICE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final int MAX_EXTRA_ELECTIONS = 6;
   private static final int MAX_PAD_CYCLE_SECONDS = 180;
   private static final int MAX_PROVIDER_DELAY_MILLIS = 40;
 
@@ -166,6 +167,10 @@ public final class ObliviousSimulation {
     recorder.recordEvent(
         "start on %d machines, with provider delays of %s ms".formatted(machineCount, delayMillis));
     cluster.startNodes();
+    if (cluster.random.nextInt(4) > 0) {
+      recorder.recordEvent("stream to successors");
+      new SuccessorStreams(cluster).updateStreams();
+    }
     checkPutBytesPeriodically();
   }
 
@@ -177,6 +182,12 @@ public final class ObliviousSimulation {
       var injector = new FaultInjector(cluster, recorder, unreliableNodes);
       if (cluster.random.nextInt(3) == 0) {
         recorder.recordEvent(cluster.damager.damageSlots(false));
+      }
+      // Few of the injector's faults change the leader, and the hardest cases need several changes.
+      for (int count = cluster.random.nextInt(-MAX_EXTRA_ELECTIONS, MAX_EXTRA_ELECTIONS + 1);
+          count > 0;
+          count--) {
+        cluster.events.schedule(cluster.random.nextLong(EPISODE_NANOS), this::forceElection);
       }
       injector.injectFaults(EPISODE_NANOS);
       injector.endAllFaults();
@@ -203,6 +214,11 @@ public final class ObliviousSimulation {
     checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
     waitForPlannedJobs();
     checkReplicas();
+  }
+
+  private void forceElection() {
+    recorder.recordEvent("force an election");
+    cluster.log.electLeader();
   }
 
   /** Loses all gateways at once, and recovers while one node lies. */
