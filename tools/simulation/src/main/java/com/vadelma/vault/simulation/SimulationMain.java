@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 
 /** Runs a range of seeds on all cores. With one seed, it also prints the faults of the run. */
 public final class SimulationMain {
-  private static final int PROGRESS_SEEDS = 20;
+  private static final int PROGRESS_SEEDS = 100;
 
   private SimulationMain() {}
 

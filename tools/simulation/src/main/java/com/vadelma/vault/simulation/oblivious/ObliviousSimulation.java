@@ -44,8 +44,11 @@ public final class ObliviousSimulation {
   private static final int MAX_PAD_CYCLE_SECONDS = 180;
   private static final int MAX_PROVIDER_DELAY_MILLIS = 40;
 
-  /** A run that writes more has a livelock. */
-  private static final long MAX_PUT_BYTES = 12_000_000_000L;
+  /** For the creation, failed jobs and refreshes. A run that writes more has a livelock. */
+  private static final long MAX_FIXED_PUT_BYTES = 4_000_000_000L;
+
+  /** A step writes about 56 KB with three copies of full pads. */
+  private static final long MAX_PUT_BYTES_PER_STEP = 100_000;
 
   /**
    * A node may hold a whole copy of its provider's part. That is about 50 MB for a shard of 10 MB,
@@ -94,6 +97,7 @@ public final class ObliviousSimulation {
         .forEach(violations::add);
     var counts = new TreeMap<>(cluster.commands.getCounts());
     counts.put("events", cluster.events.getEventNumber());
+    counts.put("steps", cluster.getCommittedDirectory().getStepCount());
     counts.put("put MB", simulation.sumPutBytes() / 1_000_000);
     return new SeedReport(cluster.scenario, violations, history, counts);
   }
@@ -303,7 +307,8 @@ public final class ObliviousSimulation {
 
   private void checkPutBytesPeriodically() {
     long putBytes = sumPutBytes();
-    Invariant.MAKES_PROGRESS.check(putBytes < MAX_PUT_BYTES, () -> putBytes + " bytes were put");
+    long stepCount = cluster.getCommittedDirectory().getStepCount();
+    Invariant.MAKES_PROGRESS.check(putBytes < MAX_FIXED_PUT_BYTES + stepCount * MAX_PUT_BYTES_PER_STEP, () -> putBytes + " bytes were put for " + stepCount + " steps");
     cluster.events.schedule(SECONDS.toNanos(1), this::checkPutBytesPeriodically);
   }
 

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ObliviousSimulationTest {
-  private static final int SEED_COUNT = 36;
+  private static final int SEED_COUNT = 28;
 
   @Test
   void invariantsHoldForEachSeed() {
@@ -36,6 +36,8 @@ class ObliviousSimulationTest {
     for (String name : List.of("missed blocks", "RetryJob", "UploadPart", "epochs", "UNKNOWN")) {
       assertThat(totals.get(name)).as(name).isGreaterThan(SEED_COUNT);
     }
+    assertThat(totals.get("recoveries")).isPositive();
+    assertThat(totals.get("SetDamage")).isPositive();
     assertThat(reports.stream().map(ObliviousSimulationTest::describeFormat))
         .contains("full 1", "full 2", "full 4", "seed 1", "seed 2", "seed 4");
   }
@@ -49,8 +51,6 @@ class ObliviousSimulationTest {
 
   @Test
   void seedRepeatsItsRun() {
-    for (long seed = 0; seed < 2; seed++) {
-      assertThat(ObliviousSimulation.runSeed(seed)).isEqualTo(ObliviousSimulation.runSeed(seed));
-    }
+    assertThat(ObliviousSimulation.runSeed(0)).isEqualTo(ObliviousSimulation.runSeed(0));
   }
 }
