@@ -18,7 +18,7 @@ engine's stored bytes include it.
 | `uniform`, seeded | 100,000 | **0.047**, 0.063 | 2.51, 2.46 | 13.2, 13.3 | **22.5**, 18.4 | **45.5**, 38.4 | 0.42 | **6.9**, 5.5 |
 | `load`, seeded | 100,000 | | 2.55, 2.65 | **0.55**, 0.66 | 28.8, 26.6 | 57.5, 54.8 | 1.04 | 4.6, 4.4 |
 | `hospital`, full | 50,000 | 0.81, 0.80 | 0.63, 0.62 | 3.31, 3.30 | **7.6**, 6.6 | 20.6, 19.1 | 0.22 | 23.3, 22.3 |
-UNIFORM_FULL
+| `uniform`, full | 50,000 | **0.047**, 0.060 | 2.47, 2.45 | 13.3, 13.3 | **29.9**, 26.4 | 68.5, 62.9 | 1.27 | 24.9, 22.8 |
 | `load`, full | 100,000 | | 2.55, 2.65 | **0.55**, 0.66 | 43.6, 41.9 | 106.4, 105.9 | 1.04 | 13.9, 13.8 |
 
 Bold counts differ from the model's by over 10%. Two runs with full pads have 50,000 records, because 100,000 need about 7 GB of heap and

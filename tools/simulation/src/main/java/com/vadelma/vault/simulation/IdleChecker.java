@@ -2,6 +2,7 @@ package com.vadelma.vault.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.vadelma.vault.common.ShardSettings;
 import java.util.List;
 
 /**
@@ -24,8 +25,11 @@ public final class IdleChecker {
 
   /** Runs until no healthy node has received a put for {@link #QUIET_SECONDS}. */
   public void waitUntilWritesStop(long maxBytesPerNode) {
-    // With a short erasure deadline, the sweep never stops for long.
-    boolean mustStop = cluster.scenario.settings().erasureDeadlineSeconds() > TIMEOUT_SECONDS;
+    ShardSettings settings = cluster.scenario.settings();
+    // With a short erasure deadline, the sweep of the paged engine never stops for long.
+    boolean mustStop =
+        settings.engine() == ShardSettings.Engine.OBLIVIOUS
+            || settings.erasureDeadlineSeconds() > TIMEOUT_SECONDS;
     int quietSeconds = 0;
     for (int seconds = 0; quietSeconds < QUIET_SECONDS; seconds++) {
       long previousBytes = sumPutBytes();

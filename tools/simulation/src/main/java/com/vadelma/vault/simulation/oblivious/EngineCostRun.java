@@ -81,6 +81,7 @@ final class EngineCostRun {
         ObliviousScenarios.createSettings(
             options.padFormat,
             options.roundDelayMicros,
+            ShardSettings.DEFAULT.erasureDeadlineSeconds(),
             ShardSettings.DEFAULT.nodeReplacementSeconds());
     providers.setRequestListener((_, request) -> meter.countRequest(request));
     var worker =

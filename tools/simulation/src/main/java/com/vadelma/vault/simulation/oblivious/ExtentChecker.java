@@ -11,6 +11,8 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.simulation.SimulatedNetwork;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +56,13 @@ final class ExtentChecker implements SimulatedNetwork.Listener {
     states.put(
         new Key(provider, name.epoch(), name.counter()),
         new ExtentState(name, provider, slotCount));
+  }
+
+  /** Returns the fingerprints of all items that have been put. */
+  LongSet collectFingerprints() {
+    var fingerprints = new LongOpenHashSet();
+    states.values().forEach(state -> fingerprints.addAll(state.fingerprints.values()));
+    return fingerprints;
   }
 
   ExtentState getState(ExtentName name, int provider) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ArrayLabels;
+import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;
@@ -14,8 +15,10 @@ import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.simulation.FaultInjector;
 import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.simulation.SimulatedStorageNode;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +29,7 @@ import java.util.Optional;
 /** Lists the storage nodes, and compares what they hold with the committed directory. */
 final class InventoryChecker {
   private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final int REPAIR_TIMEOUT_SECONDS = 120;
 
   private final ObliviousCluster cluster;
   private final StorageTransport transport;
@@ -48,13 +52,40 @@ final class InventoryChecker {
     }
   }
 
+  /** Runs until each column of each array is complete. {@code LogRepairTest} covers the log. */
+  void waitForRedundancy() {
+    for (int seconds = 0; ; seconds++) {
+      Optional<String> incompleteColumn = findIncompleteColumn(false);
+      if (incompleteColumn.isEmpty()) {
+        return;
+      }
+      Invariant.REDUNDANCY_RETURNS.check(
+          seconds < REPAIR_TIMEOUT_SECONDS, incompleteColumn::orElseThrow);
+      cluster.events.runFor(SECONDS.toNanos(1));
+    }
+  }
+
+  /** The shard must have become idle after a key rotation that followed {@code oldFingerprints}. */
+  void checkErasure(LongSet oldFingerprints) {
+    int oldestGeneration = cluster.getCommittedDirectory().getOldestKeyGeneration();
+    Invariant.OLD_SHARES_ARE_ERASED.check(
+        oldestGeneration >= cluster.getKeyring().getCurrentGeneration(),
+        () -> "an extent still has key generation " + oldestGeneration);
+    // A search is slow, so it covers one node of each provider.
+    for (SimulatedStorageNode node : FaultInjector.drawUnreliableNodes(cluster)) {
+      Invariant.OLD_SHARES_ARE_ERASED.check(
+          node.searchDisk(oldFingerprints::contains).isEmpty(),
+          () -> "the disk of " + node.getName() + " has an item from before the rotation");
+    }
+  }
+
   /** Describes a column of a referenced extent that lacks an item, if there is one. */
-  Optional<String> findIncompleteColumn() {
+  Optional<String> findIncompleteColumn(boolean includesLog) {
     var listings = new HashMap<Integer, Map<ExtentChecker.DecodedLabel, Integer>>();
     ShardDirectory directory = cluster.getCommittedDirectory();
     var parts = new ArrayList<ExpectedPart>();
     directory.forEachArray(array -> parts.add(ExpectedPart.of(array)));
-    for (RetainedLog log : directory.listRetainedLogs()) {
+    for (RetainedLog log : includesLog ? directory.listRetainedLogs() : List.<RetainedLog>of()) {
       LogExtent extent = log.extent();
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
         parts.add(
@@ -63,6 +94,10 @@ final class InventoryChecker {
                     extent.name(), extent.layouts().get(provider), log.batchCellCounts().length)
                 : ExpectedPart.of(extent.getPadArray(provider)));
       }
+    }
+    // An extent that is kept for a damaged slot outlives its repair.
+    for (DamagedSlot damaged : directory.listDamagedSlots()) {
+      parts.removeIf(part -> part.name().counter() == damaged.slot().counter());
     }
     for (ExpectedPart part : parts) {
       var id =

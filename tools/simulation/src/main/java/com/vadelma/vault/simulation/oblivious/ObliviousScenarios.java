@@ -40,7 +40,11 @@ final class ObliviousScenarios {
     PadFormat padFormat = random.nextInt(3) == 0 ? PadFormat.FULL : PadFormat.SEED;
     return new Scenario(
         kind,
-        createSettings(padFormat, random.nextInt(10_000, 40_000), random.nextBoolean() ? 1 : 60),
+        createSettings(
+            padFormat,
+            random.nextInt(10_000, 40_000),
+            random.nextInt(5) == 0 ? 20 : 86_400,
+            random.nextInt(3) > 0 ? 1 : 60),
         random.nextInt(5) == 0 ? 5 : 3,
         NODE_COUNTS.get(random.nextInt(NODE_COUNTS.size())),
         // From about 450 records on, the records exceed the least cache.
@@ -52,13 +56,16 @@ final class ObliviousScenarios {
   }
 
   static ShardSettings createSettings(
-      PadFormat padFormat, int roundDelayMicros, long nodeReplacementSeconds) {
+      PadFormat padFormat,
+      int roundDelayMicros,
+      long erasureDeadlineSeconds,
+      long nodeReplacementSeconds) {
     ShardSettings defaults = ShardSettings.DEFAULT;
     return new ShardSettings(
             defaults.pageBytes(),
             defaults.spaceFactor(),
             roundDelayMicros,
-            defaults.erasureDeadlineSeconds(),
+            erasureDeadlineSeconds,
             nodeReplacementSeconds,
             defaults.minPadPoolSize(),
             defaults.minShufflePoolSize())

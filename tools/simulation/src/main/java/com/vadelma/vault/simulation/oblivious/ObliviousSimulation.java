@@ -20,6 +20,7 @@ import com.vadelma.vault.simulation.Scenario;
 import com.vadelma.vault.simulation.SeedReport;
 import com.vadelma.vault.simulation.SimulatedClients;
 import com.vadelma.vault.simulation.SimulatedStorageNode;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -138,6 +139,12 @@ public final class ObliviousSimulation {
         hasLostSlots = true;
       }
       runEpisode(unreliableNodes);
+      // Other nodes may lose data only after the repair, which a shard in use starts late
+      // otherwise.
+      if (cluster.scenario.settings().nodeReplacementSeconds() == 1 && !hasLostSlots) {
+        inventory.waitForRedundancy();
+        unreliableNodes = FaultInjector.drawUnreliableNodes(cluster);
+      }
       if (episode == 1 && cluster.random.nextInt(5) == 0) {
         checkService(clients.deleteAllRecords(SERVICE_TIMEOUT_NANOS), "shrinking the shard");
       }
@@ -150,11 +157,28 @@ public final class ObliviousSimulation {
     if (cluster.scenario.hasFaults() && !hasLostSlots && cluster.random.nextBoolean()) {
       runLastingFault();
     } else {
-      recorder.recordEvent("wait until the shard is idle");
-      new IdleChecker(cluster, cluster.storageNodes).waitUntilWritesStop(MAX_BYTES_PER_NODE);
-      inventory.checkLeftoverExtents(cluster.storageNodes);
+      runIdlePhase();
     }
     checkReplicas();
+  }
+
+  /** An extent with a lost slot is kept, and so is neither repaired nor erased. */
+  private void runIdlePhase() {
+    boolean rotatesKey =
+        !hasLostSlots && (!cluster.scenario.hasFaults() || cluster.random.nextBoolean());
+    LongSet oldFingerprints = cluster.extents.collectFingerprints();
+    if (rotatesKey) {
+      cluster.rotateKey();
+    }
+    recorder.recordEvent(rotatesKey ? "rotate the key, and wait" : "wait until the shard is idle");
+    new IdleChecker(cluster, cluster.storageNodes).waitUntilWritesStop(MAX_BYTES_PER_NODE);
+    inventory.checkLeftoverExtents(cluster.storageNodes);
+    if (!hasLostSlots) {
+      inventory.waitForRedundancy();
+    }
+    if (rotatesKey) {
+      inventory.checkErasure(oldFingerprints);
+    }
   }
 
   private void startCluster() {
@@ -274,7 +298,7 @@ public final class ObliviousSimulation {
    * and survive the loss of all gateways' memory.
    */
   private void runLastingFault() {
-    boolean isRedundant = inventory.findIncompleteColumn().isEmpty();
+    boolean isRedundant = inventory.findIncompleteColumn(true).isEmpty();
     SimulatedClients earlierClients = clients;
     clients = new SimulatedClients(cluster, recorder, "last-r");
     clients.startClients();
@@ -308,7 +332,9 @@ public final class ObliviousSimulation {
   private void checkPutBytesPeriodically() {
     long putBytes = sumPutBytes();
     long stepCount = cluster.getCommittedDirectory().getStepCount();
-    Invariant.MAKES_PROGRESS.check(putBytes < MAX_FIXED_PUT_BYTES + stepCount * MAX_PUT_BYTES_PER_STEP, () -> putBytes + " bytes were put for " + stepCount + " steps");
+    Invariant.MAKES_PROGRESS.check(
+        putBytes < MAX_FIXED_PUT_BYTES + stepCount * MAX_PUT_BYTES_PER_STEP,
+        () -> putBytes + " bytes were put for " + stepCount + " steps");
     cluster.events.schedule(SECONDS.toNanos(1), this::checkPutBytesPeriodically);
   }
 

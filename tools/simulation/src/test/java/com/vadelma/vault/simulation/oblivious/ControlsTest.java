@@ -28,7 +28,7 @@ class ControlsTest {
     var scenario =
         new Scenario(
             Scenario.Kind.NO_FAULTS,
-            ObliviousScenarios.createSettings(PadFormat.SEED, 40_000, 60),
+            ObliviousScenarios.createSettings(PadFormat.SEED, 40_000, 86_400, 60),
             3,
             6,
             20,

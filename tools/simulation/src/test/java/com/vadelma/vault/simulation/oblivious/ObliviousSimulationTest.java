@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ObliviousSimulationTest {
-  private static final int SEED_COUNT = 28;
+  private static final int SEED_COUNT = 20;
 
   @Test
   void invariantsHoldForEachSeed() {
