@@ -16,10 +16,16 @@ import org.junit.jupiter.api.Test;
 class ObliviousSimulationTest {
   private static final int SEED_COUNT = 20;
 
+  /** None of the first seeds has three copies of full pads. */
+  private static final long FULL_COPIES_SEED = 38;
+
   @Test
   void invariantsHoldForEachSeed() {
     List<SeedReport> reports =
-        LongStream.range(0, SEED_COUNT).parallel().mapToObj(ObliviousSimulation::runSeed).toList();
+        LongStream.concat(LongStream.range(0, SEED_COUNT), LongStream.of(FULL_COPIES_SEED))
+            .parallel()
+            .mapToObj(ObliviousSimulation::runSeed)
+            .toList();
 
     var failures = new ArrayList<String>();
     var totals = new TreeMap<String, Long>();
