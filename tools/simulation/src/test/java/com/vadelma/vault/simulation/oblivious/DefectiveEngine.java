@@ -174,10 +174,10 @@ final class DefectiveEngine implements EngineDecorator {
   public void submitOperation(
       Shard shard, Scheduler scheduler, Operation operation, Consumer<Outcome> callback) {
     hasFetched |= operation instanceof Operation.Fetch;
-    if (defect == Defect.FETCHES_WITHOUT_PROBES
-        && hasFetched
-        && operation instanceof Operation.Write) {
-      // A write would break another rule first.
+    boolean isWrite = operation instanceof Operation.Write;
+    if (defect == (isWrite ? Defect.FETCHES_WITHOUT_PROBES : Defect.STORES_WITHOUT_PROBES)
+        && hasFetched) {
+      // The other type of operation could break its own rule first.
       callback.accept(new Outcome.Refused(Outcome.RefusalCause.OVERLOADED));
       return;
     }
