@@ -1,0 +1,86 @@
+# Fault tests of the oblivious engine on real clusters
+
+**Problem.** The engine had met faults only in virtual time. A reader who wrote none of it compared its code with
+[the guarantees](../docs/guarantees.md), and then checked recorded histories of real processes against them.
+
+**Result.** No history had a lost write, a wrong or stale answer, a refused write that took effect, or a node that exited by itself.
+One promise does not hold, two runs missed limits on recovery time, and 13 of the 30 scenarios did not run to their end.
+
+## Conditions
+
+Every cluster had three gateways and **three nodes per provider, so no run used stripes**. Up to four clusters shared seven cores at the lowest priority with
+the full test suite, at a load average of 200 to 670 on 32 cores. A gateway took up to a minute to start. So the runs show safety under extreme delays, and say little about speed.
+No limit, timing, workload or seed was changed, and no failed run was repeated.
+
+## The fault suite
+
+`vadelma verify faults --seed=1 --records=400 --nodes-per-provider=3 --set engine=oblivious [--set pad_format=seed] [--postgresql]`
+
+| Cluster | Passed | Failed |
+| --- | --- | --- |
+| Full pads; with backup and repair, before the warm successor | no-faults, paused-leader, isolated-leader, one-way-partitions, provider-outage, gateway-provider-cut, broken-gateway-link, old-disk-election, full-gateway-disks, connection-flood, cluster-restart | |
+| Seeded pads; the same code | kill-replicas, pause-replicas, wiped-disks, rolled-back-disks, flipped-bits | torn-tails |
+| Full pads, a PostgreSQL provider; with the warm successor | no-faults, paused-leader, provider-outage | |
+
+Not run to their end, for lack of time: clock-jumps, every-disk-in-turn, full-provider-disks, two-wiped-disks, mixed, rolled-back-provider, one-way-connections,
+lost-uncommitted-log, reopened-damaged-log, half-of-gateways-down, killed-zone and isolated-zone. shard-split cannot pass, since splits are refused.
+rolled-back-provider is likely to fail because of the [open bug](bugs/N-provider-loss-stops-shard.md).
+
+**torn-tails** failed `REDUNDANCY_RETURNS`: three extents lacked a piece after 180 s. Its 71,962 calls break no rule, except that the aborted run has no final read-back.
+The likely cause is a rule of the engine together with the starved cores:
+
+- A write leaves a column incomplete if its node is 750 ms late.
+- While clients send requests, such an extent is repaired only after `node_replacement_seconds`, which is 60 s here.
+
+The logs show repairs of one or two extents long after the fault, so new ones kept arising. Each scenario in which a provider node was killed took at least 42 s to regain
+its redundancy, and most others took under 2 s. Before the repair existed, a new cluster without any fault never became fully redundant, because one array of its creation was incomplete.
+
+## Overlapping faults
+
+An independent load generator and checker used records, envelopes, FHIR, batch gets, exports, conditions and idempotency keys, with about 4,000 records of up to 5 MiB in two shards.
+Up to three faults overlapped: kills, pauses, SIGTERM, cut and lossy links, outages of a provider, and in the second run empty disks.
+The checker was adapted to ignore the stored `meta.lastUpdated`, and to parse an absolute `Location`.
+
+| Run | Recorded results | Violations |
+| --- | --- | --- |
+| Seeded pads, before backup and repair, 180 s of faults | 36,994 | None |
+| Full pads, with backup, repair and the warm successor, 200 s of faults | 33,739 | Not healthy within 120 s. For 107 of 4,050 records, the final fetch was refused, each with `overloaded`. |
+
+In the second run every record was linearizable. The final export then returned all 107 records with the right bytes, and the cluster ended healthy. The cause of the
+overload was not traced; two to three other clusters were using the same cores.
+
+## The promises
+
+| Promise | Outcome |
+| --- | --- |
+| Durable, linearizable, deleted stays deleted; refusals have no effect; at most once; ETags and idempotency keys | Held in every history |
+| Nothing is answered during a provider's outage | Held, also for PostgreSQL |
+| Service continues without one gateway and one node per provider, without one link, and after a leader is cut off from a provider | Held |
+| `status`, `/readyz` and `safe-to-stop` agree with clients' results | Held in the scenarios that passed |
+| Redundancy returns | Late; see torn-tails |
+| After a provider loses every copy, its records can be overwritten | **Does not hold:** [N-provider-loss-stops-shard](bugs/N-provider-loss-stops-shard.md) |
+| Unlinkability, erasure, `recover`, key rotation, drains, zones, full provider disks | Not checked here |
+
+## Suspicions from reading
+
+| Suspicion | Test in virtual time | Outcome |
+| --- | --- | --- |
+| A provider's total loss stops the shard | `ProviderLossTest` | Confirmed. The refusals say `overloaded`. |
+| Large records starve small ones | Four stores, then four fetches, of 16 MiB beside 200 small operations/s, with the smallest cache | No refusal; the slowest small operation took 46 ms |
+| A smaller cache stalls the shard until the window has shrunk | 50,000 records at 2,000 operations/s; the cache falls from 16 MiB to a third | No refusal; the slowest took 170 ms. The stall should grow with the window, and a full shard was not tried. |
+| A large fetch restarts without end while its record is overwritten | 8 MiB, overwritten without pause | It was answered during the fourth overwrite, after 1.6 s. No deadline bounds it while blocks keep arriving. |
+| A placeholder has no blocks, but `StoreQueue.enqueueStore` reads the first block of the replaced record | None | Unreachable while nothing proposes `ImportPlaceholder`. A converter or a split must handle it. |
+
+## Each interface once
+
+Medians of five requests over one HTTP/1.1 connection, in ms, on new clusters that ran side by side at a load average of about 400.
+They show that each request works with the right bytes. They are no measure of either engine's speed.
+
+| | Oblivious, full pads | Paged |
+| --- | --- | --- |
+| Store, fetch of 64 KiB | 104, 143 | 571, 67 |
+| Store, fetch of 1 MiB | 313, 128 | 720, 88 |
+| Store, fetch of 16 MiB | 8,696, 523 | 8,180, 3,676 |
+| Batch get of 256 | 369 | 99 |
+| Delete | 157 | 99 |
+| `cluster start` of 15 nodes, once | 50,700 | 66,700 |
