@@ -17,9 +17,11 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 ## The oblivious engine
 
 - [Where the time goes in release 0.4.0](time-table-0.4.0.md)
+- [Where the time goes in the oblivious engine, on one machine](time-table-oblivious.md)
 - [How the oblivious engine was chosen](engine-options.md)
 - [Probes and a prototype before the oblivious engine](engine-prototypes.md)
 - [Sealing, striping and listing arrays](array-store.md)
+- [The leader of the oblivious engine](engine-leader.md)
 - [Hedged rounds](hedged-rounds.md)
 - [The directory backup of the oblivious engine](oblivious-backup.md)
 - [The oblivious engine in the simulation](engine-simulation.md)

@@ -47,3 +47,16 @@ The first guess was that hedges on incomplete columns caused the additional traf
 
 Two runs with equal requests and other secrets first differed after 153 rounds. A job's rate followed the slots that it had to read, and so the buckets that rounds had revealed. Providers know those, so nothing leaked.
 The rate now counts whole inputs, so that the exact test can hold.
+
+## On a real cluster
+
+All changes together, 3d7b06d4 against 76f3ed67, alternating, on the machine of the first table. Each cell has three new clusters.
+
+| | Before | After |
+| --- | --- | --- |
+| Store p99 at 20,000/s for 15 s, ms | Infinite, with 24,948 errors; 343, with 1.8 cores withheld; 281 | 90; 61; 83 |
+| Fetch p99, ms | Infinite; 270; 164 | 47; 31; 43 |
+| Disk KB per operation | 29.8 to 36.7 | 24.4 to 25.4 |
+| Saturated, thousand operations/s | 21.6; 29.5; 49.0 | 21.5; 31.6; 25.9 |
+
+The slow state is gone. The saturated rate follows the disk's state, and three runs show no difference.

@@ -8,7 +8,21 @@ These are known from reading the code, and none was reproduced.
 
 - After consecutive lost writes beyond a segment's first 2 MiB, a stale chunk header can hide current chunks. Repair restores them.
 - An `import` that is killed and repeated without `--checkpoint` can exit with 0 while a write of the first run is still valid for 25 s. That write could replace one of a following import.
-- `import` stores the `SUBSETTED` resources of a search result like any other, so a summary can replace a full record.
+- A later, separate `import` can replace a resource that a Bundle's `POST` created under an id that is no UUID.
+
+## The oblivious engine
+
+These are known from reading, or from the simulation's counts:
+
+- Nothing gives up a slot that never returns, so it delays an erasure, a drain or a key's retirement without end.
+- The size of a job's log entry can show in the backup that over 64 of its evicted blocks lack a slot.
+- A node that lost its disk while it held only log extents is not noticed.
+- A provider with six nodes, of which two are dead, takes no writes.
+- From 11 machines per provider, `status` computes redundancy for 8+2 stripes, although arrays use 4+2.
+- An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.
+- [The leader](engine-leader.md#open) has three more, and [the fault tests](engine-fault-tests.md) list the scenarios that have not run.
+
+On starved cores, jobs failed and ran again without any fault. The cause was not traced.
 
 ## Only with data or nodes of 0.3.0
 
