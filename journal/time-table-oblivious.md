@@ -77,9 +77,28 @@ Requests waited as follows. A single machine has no last machine to finish, so t
 | --- | --- | --- |
 | 32 or 16 closing partitions on shards of this size, instead of 64 | 4 to 5.5% | Not tried |
 | 8+2 stripes | 17% | Not tried. They need ten nodes per provider, and double the gets. |
-| Seeded pads | About 40% ([engine-costs.md](engine-costs.md)) | A setting |
 
 The model's count for this size is 18 KB, which would give about 43,000 operations/s at 780 MB/s.
+
+## Seeded pads
+
+Both formats alternated on 6e47b906, three times each, with the windows `hospital:15000:15:25 hospital:c1024:6:14 uniform:c1024:6:12`. That commit also has the warm successor and the refresh.
+No request failed, no answer was wrong, and the hypervisor withheld at most 0.35 cores.
+
+| | Full pads | Seeded pads |
+| --- | --- | --- |
+| Loading the empty cluster, records/s | 9,526; 10,088; 10,147 | 14,689; 15,599; 15,283 |
+| `hospital` at 15,000/s for 25 s: fetch p50 / p99 | 4.7 / 54.9; 4.1 / 30.5; 4.0 / 28.9 | 4.1 / 15.2; 4.0 / 14.6; 4.0 / 14.8 |
+| Store | 13.2 / 101.6; 11.7 / 51.7; 12.1 / 53.6 | 10.2 / 17.7; 10.0 / 16.7; 10.0 / 17.1 |
+| Stored bytes per live byte | 23.0–23.4 | 9.7–10.1 |
+| `hospital`, saturated, operations/s | 29,804; 28,814; 32,925 | 57,269; 58,399; 58,865 |
+| Its disk KB; CPU µs per operation | 24.3–24.9; 411–483 | 13.8–13.9; 303–310 |
+| Its time waiting for the disk | 27–33% | 4–5% |
+| `uniform`, saturated, operations/s | 7,710; 7,748; 8,009 | 23,371; 23,121; 25,559 |
+| Its disk KB per operation | 72–74 | 46–47 |
+
+Seeded pads write 43% fewer bytes in `hospital` and double its rate, which confirms the disk as the limit. They triple the rate of `uniform`, since the disk then wrote 1,070 to 1,200 MB/s instead of 550 to 580.
+Why the disk is faster under that load is unknown. With seeded pads, the machine is 28–30% idle and hardly waits for the disk, so the latency of 1,024 clients may be the limit. More clients were not tried.
 
 ## An inconclusive run
 
