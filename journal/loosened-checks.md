@@ -37,7 +37,7 @@ excuses only the wrong case.
 | `FhirClientTest`, `BodyInterpretationTest` | Confirmed | `Location` is absolute and names the gateway. The paths must still be equal. |
 | `StorageServiceTest`, `WriteStreamsTest`, `LayeringTest`, `PackageTest` | Confirmed | They follow the largest share of 512 KiB, the number of streams and two new modules. The oversized share is now exactly one byte over the limit. |
 | Fault scenarios in the test queue | JIT restored; cores confirmed | Limits and seeds are unchanged. Three clusters shared 32 cores, and each now has eight. With raised JIT thresholds, at a load average over 300, a scenario had 1,800 to 20,000 calls; [an earlier run](fault-testing.md) had 7,400 on average. They use the default thresholds again. |
-| Leakage runs in the test queue | Confirmed for the full size; weaker for the small suite | A full-size run has four cores instead of five, and its three controls scored 1.000, 0.702 and 0.059 for limits of 0.40, 0.35 and 0.012. A small run has two instead of eight. Starved rounds are larger, which favours the product; only the unchanged controls, on the same cores, show that the tests still detect a leak. |
+| Leakage runs in the test queue | Confirmed for the full size; restored for the small suite | A full-size run has four cores instead of five, and its three controls scored 1.000, 0.702 and 0.059 for limits of 0.40, 0.35 and 0.012. A small run had two instead of eight, missed a limit, and has eight again. |
 | `ReferenceComparisonTest.blocksSurviveGrowthAndShrinking` | Confirmed | The design shrinks dummy slots within two cycles, which the first version did not await. The limit of 50% is the same. It bounds only current arrays; the reference checks that each stored array is still listed, but not when a retired one is released. |
 | `ArrayWriteTest`, even pacing (76f3ed67) | Confirmed | The rate follows the smaller chunk, and the times of the puts are still exact. |
 | `JobSchedulingTest`, end of pacing (76f3ed67) | Restored | An exact step had become any step in the second half of the lag. The pacer's rule gives the last round before the deadline, which the test now requires. |

@@ -92,3 +92,20 @@ Two classes failed in these runs, and neither was changed:
 | --- | --- |
 | `RepairTest`, on four cores | After a node's restart, one extent of 34 shares kept two of its three copies for four minutes, with no repair backlog. The cause is unknown. A second run passed. |
 | `PipelinedReplicationTest`, on two cores | The term was 2 after its elections, and must be higher. No entry was lost. A run on four cores passed. |
+
+## Whole runs of the queue
+
+**The aim of 25 minutes is missed.** On 6e47b906, alone on 32 vCPUs, `.ci/run` took 33 min 26 s and 793 CPU minutes, which fill 32 cores for 25 minutes. It passed 3,219 tests and failed two.
+Its last five minutes were a tail: `LargeShardLeakageTest` got only idle CPU time and took 1,792 s, and the new modules' classes started last. The recorded times are now those of this run.
+An earlier run beside other builds took 47.5 minutes and had 18 failures. `nice` did not protect it, because the kernel schedules sessions as groups.
+
+Both failures were in tests from which the queue had taken cores. Their limits, workloads and seeds are unchanged.
+
+| Test | Failure | Change |
+| --- | --- | --- |
+| `LeakageSuiteTest`, with two cores for each run | Two fragments of one record were paired at 0.054 in `small-large-busy`; the limit is 0.05. | The test of 0.4.0 is restored, which gives each run eight cores. |
+| `OpenApiTest`, on four cores | The paged engine's store of 16 MiB had no answer after 110 s. | It has eight cores and the default JIT thresholds, as have `LimitsTest` and `MediaTypeTest`. |
+
+By itself, `OpenApiTest` failed on four cores with either JIT thresholds, twice each, while the hypervisor withheld about 17% of the CPU time. It passed twice on eight.
+**It is unknown whether that store became slower:** 0.4.0 [also missed that timeout on starved cores](untested-issues.md#seen-and-never-traced), but the test's earlier recorded time was 23 s.
+No run has compared both releases on four cores.

@@ -100,6 +100,9 @@ No request failed, no answer was wrong, and the hypervisor withheld at most 0.35
 Seeded pads write 43% fewer bytes in `hospital` and double its rate, which confirms the disk as the limit. They triple the rate of `uniform`, since the disk then wrote 1,070 to 1,200 MB/s instead of 550 to 580.
 Why the disk is faster under that load is unknown. With seeded pads, the machine is 28–30% idle and hardly waits for the disk, so the latency of 1,024 clients may be the limit. More clients were not tried.
 
-## An inconclusive run
+## Void runs
 
 The nodes' limit on unsynced bulk writes ([node-write-path.md](node-write-path.md)) was timed by itself, 76f3ed67 against 519428eb. The hypervisor withheld up to 8.7 cores, which voids most of those runs.
+
+The second table's 24 to 25 KB for full pads exceed the first one's 22. So 81b3e66c alternated with 71b129f1 after equal short windows. Both wrote 23.7 to 25.0 KB, so the shorter first window causes that, and not the later commits.
+Those runs' timings are void: two of six timed out, and the hypervisor withheld up to 8.4 cores from the others.

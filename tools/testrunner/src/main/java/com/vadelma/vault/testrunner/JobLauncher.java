@@ -49,9 +49,7 @@ final class JobLauncher {
               .redirectOutput(logFile.toFile());
       // The JVM encodes the arguments of child processes in the locale's encoding.
       builder.environment().put("LC_ALL", "C.UTF-8");
-      // The leakage runs need the full speed to keep their rates, and the fault scenarios' closed
-      // loop would send fewer calls.
-      if (job.kind() != TestKind.LEAKAGE_RUNS && job.kind() != TestKind.FAULT_SCENARIOS) {
+      if (!job.kind().needsFullSpeed()) {
         builder.environment().putIfAbsent("VADELMA_GATEWAY_OPTS", SHORT_LIVED_NODE_OPTIONS);
         builder.environment().putIfAbsent("VADELMA_PROVIDER_OPTS", SHORT_LIVED_NODE_OPTIONS);
       }

@@ -12,6 +12,8 @@ enum TestKind {
   FAULT_SCENARIOS("\n@Tag\\(\"faults\"\\)", 8, 300),
   /** Several clusters at once. A starved one has larger rounds, which weaken the controls. */
   LEAKAGE_RUNS("class (LeakageSuite|FullSizeControls)Test ", 8, 600),
+  /** On four cores, a cluster of 27 nodes can need more than a store's timeout for 16 MiB. */
+  LARGE_RECORDS("SharedCluster.class\\)\nclass (OpenApi|Limits|MediaType)Test ", 8, 60),
   /** The classes of one JVM use the same cluster. */
   SHARED_CLUSTER("@ExtendWith\\(SharedCluster.class\\)", 4, 30),
   ACCEPTANCE("package com.vadelma.vault.acceptance[.;]", 4, 60),
@@ -35,6 +37,14 @@ enum TestKind {
         .filter(kind -> kind.sourcePattern.matcher(source).find())
         .findFirst()
         .orElseThrow();
+  }
+
+  /**
+   * Returns whether the nodes need the default thresholds of the JIT compiler. The leakage runs
+   * must keep their rates, and the fault scenarios' closed loop would send fewer calls.
+   */
+  boolean needsFullSpeed() {
+    return this == LEAKAGE_RUNS || this == FAULT_SCENARIOS || this == LARGE_RECORDS;
   }
 
   /** Returns whether the results are independent of the speed, so that idle CPU time suffices. */

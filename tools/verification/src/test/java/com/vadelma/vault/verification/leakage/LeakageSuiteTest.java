@@ -10,19 +10,12 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class LeakageSuiteTest {
-  private static final int CORES_PER_RUN = 2;
-
   @Test
   void smallSuiteMeetsEveryLimitAndEveryControlExceedsItsLimit(@TempDir Path directory) {
     var output = new StringWriter();
     var command = new CommandLine(new LeakageCommand()).setOut(new PrintWriter(output));
 
-    int exitCode =
-        command.execute(
-            "--small",
-            "--parallel=" + SuiteRows.computeRunCount(CORES_PER_RUN),
-            "--dir",
-            directory.toString());
+    int exitCode = command.execute("--small", "--dir", directory.toString());
 
     assertThat(output.toString()).doesNotContain("FAIL").contains("All checks passed.");
     assertThat(exitCode).isZero();
