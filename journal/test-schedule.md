@@ -106,6 +106,7 @@ Both failures were in tests from which the queue had taken cores. Their limits, 
 | `LeakageSuiteTest`, with two cores for each run | Two fragments of one record were paired at 0.054 in `small-large-busy`; the limit is 0.05. | The test of 0.4.0 is restored, which gives each run eight cores. |
 | `OpenApiTest`, on four cores | The paged engine's store of 16 MiB had no answer after 110 s. | It has eight cores and the default JIT thresholds, as have `LimitsTest` and `MediaTypeTest`. |
 
-By itself, `OpenApiTest` failed on four cores with either JIT thresholds, twice each, while the hypervisor withheld about 17% of the CPU time. It passed twice on eight.
+By itself, `OpenApiTest` failed on four cores with either JIT thresholds, twice each, while the hypervisor withheld about 17% of the CPU time. It passed three times on eight,
+once in 24 s on a warm cluster. On four cores it also failed both with and without the nodes' limit on bulk writes.
 **It is unknown whether that store became slower:** 0.4.0 [also missed that timeout on starved cores](untested-issues.md#seen-and-never-traced), but the test's earlier recorded time was 23 s.
 No run has compared both releases on four cores.
