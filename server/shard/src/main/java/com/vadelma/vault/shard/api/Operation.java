@@ -15,6 +15,11 @@ public sealed interface Operation {
 
   Precondition precondition();
 
+  /** {@link Requester#DEFAULT} unless {@link #withRequester} has set another. */
+  Requester requester();
+
+  Operation withRequester(Requester newRequester);
+
   /** Returns whether this is a write that must not be proposed any more. */
   default boolean hasExpired() {
     return this instanceof Write write && write.deadline().hasExpired();
@@ -31,8 +36,23 @@ public sealed interface Operation {
       Precondition precondition,
       boolean metadataOnly,
       int maxBodyBytes,
-      boolean watchesAbsence)
+      boolean watchesAbsence,
+      Requester requester)
       implements Operation {
+    @Override
+    public Fetch withRequester(Requester newRequester) {
+      return new Fetch(tag, precondition, metadataOnly, maxBodyBytes, watchesAbsence, newRequester);
+    }
+
+    public Fetch(
+        RecordTag tag,
+        Precondition precondition,
+        boolean metadataOnly,
+        int maxBodyBytes,
+        boolean watchesAbsence) {
+      this(tag, precondition, metadataOnly, maxBodyBytes, watchesAbsence, Requester.DEFAULT);
+    }
+
     public Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly, int maxBodyBytes) {
       this(tag, precondition, metadataOnly, maxBodyBytes, false);
     }
@@ -57,8 +77,26 @@ public sealed interface Operation {
       byte[] id,
       byte[] body,
       MediaType mediaType,
-      WriteDeadline deadline)
+      WriteDeadline deadline,
+      Requester requester)
       implements Write {
+    @Override
+    public Store withRequester(Requester newRequester) {
+      return new Store(
+          tag, precondition, idempotencyKey, id, body, mediaType, deadline, newRequester);
+    }
+
+    public Store(
+        RecordTag tag,
+        Precondition precondition,
+        @Nullable IdempotencyKey idempotencyKey,
+        byte[] id,
+        byte[] body,
+        MediaType mediaType,
+        WriteDeadline deadline) {
+      this(tag, precondition, idempotencyKey, id, body, mediaType, deadline, Requester.DEFAULT);
+    }
+
     /** Creates a store without a deadline. */
     public Store(
         RecordTag tag,
@@ -86,8 +124,22 @@ public sealed interface Operation {
       RecordTag tag,
       Precondition precondition,
       @Nullable IdempotencyKey idempotencyKey,
-      WriteDeadline deadline)
+      WriteDeadline deadline,
+      Requester requester)
       implements Write {
+    @Override
+    public Delete withRequester(Requester newRequester) {
+      return new Delete(tag, precondition, idempotencyKey, deadline, newRequester);
+    }
+
+    public Delete(
+        RecordTag tag,
+        Precondition precondition,
+        @Nullable IdempotencyKey idempotencyKey,
+        WriteDeadline deadline) {
+      this(tag, precondition, idempotencyKey, deadline, Requester.DEFAULT);
+    }
+
     /** Creates a delete without a deadline. */
     public Delete(
         RecordTag tag, Precondition precondition, @Nullable IdempotencyKey idempotencyKey) {
