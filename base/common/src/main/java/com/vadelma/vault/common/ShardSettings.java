@@ -156,7 +156,7 @@ public record ShardSettings(
         DEFAULT_PAD_POOL_FRACTION);
   }
 
-  /** Creates settings of the paged engine. */
+  /** Creates settings of the default engine. */
   public ShardSettings(
       int pageBytes,
       double spaceFactor,
@@ -179,9 +179,18 @@ public record ShardSettings(
         padSeedBytes,
         dataPieces,
         padPoolFraction,
-        Engine.PAGED,
+        readDefaultEngine(),
         PadFormat.FULL,
         DEFAULT_DUMMY_RATIO);
+  }
+
+  /**
+   * Returns the engine of new clusters. The variable lets unchanged tests and scripts run on the
+   * oblivious engine; see journal/acceptance-on-oblivious-engine.md. Stored settings ignore it.
+   */
+  private static Engine readDefaultEngine() {
+    String name = System.getenv().getOrDefault("VADELMA_DEFAULT_ENGINE", "paged");
+    return Engine.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
   /** Returns these settings for the oblivious engine. */
