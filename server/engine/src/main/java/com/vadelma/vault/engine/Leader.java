@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  *
  * Operations that arrive before it serves wait, up to their timeout.
  */
-final class Leader {
+final class Leader implements RecordImporter {
   private static final long TIMEOUT_CHECK_NANOS = MILLISECONDS.toNanos(50);
   private static final long SPACE_CHECK_NANOS = MILLISECONDS.toNanos(200);
 
@@ -206,6 +206,33 @@ final class Leader {
     } else {
       callback.accept(new Outcome.Refused(cause));
     }
+  }
+
+  @Override
+  public void importRecord(Operation.Store store, long version, Consumer<Outcome> callback) {
+    backup.recordRequest();
+    RefusalCause cause = context.isActive() ? findRefusalCause(store) : RefusalCause.NOT_LEADER;
+    if (cause == null) {
+      records.importRecord(store, version, callback);
+      context.requestPoll();
+    } else {
+      callback.accept(new Outcome.Refused(cause));
+    }
+  }
+
+  @Override
+  public void commitCommands(List<? extends Command.SplitCommand> commands, Runnable action) {
+    backup.recordRequest();
+    commands.forEach(command -> proposer.enqueueCommand(command, _ -> {}));
+    // No upload has version 0, so this command only marks a position in the log.
+    proposer.enqueueCommand(new Command.AbortUpload(0), _ -> context.execute(action));
+    proposer.expediteLogEntry();
+  }
+
+  @Override
+  public void awaitProvenBackup(Runnable action) {
+    backup.recordRequest();
+    backup.awaitProvenBackup(() -> context.execute(action));
   }
 
   private void startPendingWork() {

@@ -58,6 +58,11 @@ public final class ObliviousShard implements Shard {
     return directory;
   }
 
+  /** Returns the present leader's importer, or null. Use it only on the shard thread. */
+  public @Nullable RecordImporter getImporter() {
+    return leader;
+  }
+
   @Override
   public void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
     submissions.add(new Submission(operation, callback, submissionNanos));

@@ -94,6 +94,8 @@ final class FetchTable {
       setOutcome(pending, new Outcome.NotModified(entry.version()));
     } else if (fetch.metadataOnly() || entry.bodyBytes() > fetch.maxBodyBytes()) {
       fetchMetadata(pending, fetch.tag(), entry);
+    } else if (entry.isPlaceholder()) {
+      setOutcome(pending, new Outcome.Refused(RefusalCause.PAGE_UNREADABLE));
     } else {
       fetchBody(pending, fetch.tag(), entry);
     }

@@ -31,6 +31,9 @@ public final class PendingOperation {
   /** The size of the record that the operation moves; 0 until a fetch has found it. */
   int recordBytes;
 
+  /** The version that an imported store keeps; 0 for a client's operation. */
+  long importedVersion;
+
   /** A fetch is answered when it has both passed the barrier and found its outcome. */
   boolean hasPassedBarrier;
 

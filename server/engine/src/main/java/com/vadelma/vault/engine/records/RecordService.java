@@ -62,7 +62,20 @@ public final class RecordService {
 
   /** Until {@link #beginServing}, an operation waits, up to its timeout. */
   public void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
-    PendingOperation pending = tracker.trackOperation(operation, callback, submissionNanos);
+    admitOperation(tracker.trackOperation(operation, callback, submissionNanos));
+  }
+
+  /** Like {@link #submit}, but the record keeps {@code version}, which must not be zero. */
+  public void importRecord(Operation.Store store, long version, Consumer<Outcome> callback) {
+    if (version == 0) {
+      throw new IllegalArgumentException("version 0 denotes an absent record");
+    }
+    PendingOperation pending = tracker.trackOperation(store, callback, context.nanoTime());
+    pending.importedVersion = version;
+    admitOperation(pending);
+  }
+
+  private void admitOperation(PendingOperation pending) {
     if (isServing && earlyOperations.isEmpty()) {
       dispatchOperation(pending);
       return;

@@ -65,14 +65,18 @@ final class StoreQueue implements WaitingWrites {
   }
 
   void addStore(PendingOperation pending, Operation.Store request) {
+    long version = pending.importedVersion == 0 ? createVersion() : pending.importedVersion;
     if (stores.size() >= MAX_WAITING_STORES
         || largeBytes + countLargeBytes(pending) > MAX_LARGE_BYTES) {
       tracker.abandonOperation(pending, RefusalCause.OVERLOADED);
       return;
     }
     largeBytes += countLargeBytes(pending);
-    long version = ++lastVersion == 0 ? ++lastVersion : lastVersion;
     cryptor.sealRecord(request, version, encrypted -> enqueueStore(pending, version, encrypted));
+  }
+
+  private long createVersion() {
+    return ++lastVersion == 0 ? ++lastVersion : lastVersion;
   }
 
   private static int countLargeBytes(PendingOperation pending) {
@@ -85,7 +89,10 @@ final class StoreQueue implements WaitingWrites {
       return;
     }
     RecordEntry replaced = context.directory.findRecord(pending.operation.tag());
-    boolean isCached = replaced != null && cache.findBlock(replaced.blocks()[0]) != null;
+    boolean isCached =
+        replaced != null
+            && !replaced.isPlaceholder()
+            && cache.findBlock(replaced.blocks()[0]) != null;
     var store = new PendingStore(pending, version, encrypted, isCached);
     pending.onAbandoned = () -> releaseStore(store);
     waitingBytes += encrypted.ciphertext().length;
