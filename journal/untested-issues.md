@@ -18,7 +18,7 @@ These are known from reading, or from the simulation's counts:
 - The size of a job's log entry can show in the backup that over 64 of its evicted blocks lack a slot.
 - A node that lost its disk while it held only log extents is not noticed.
 - A provider with six nodes, of which two are dead, takes no writes.
-- From 11 machines per provider, `status` computes redundancy for 8+2 stripes, although arrays use 4+2.
+- From 11 machines per provider, a gateway counts as cut off unless nine nodes reply, although arrays need five. That only blocks `safe-to-stop` for gateways.
 - An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.
 - [The leader](engine-leader.md#open) has three more, and [the fault tests](engine-fault-tests.md) list the scenarios that have not run.
 

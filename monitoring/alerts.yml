@@ -56,7 +56,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "Shard {{ $labels.shard }} has pages that no replica of a provider returns intact."
+          summary: "Shard {{ $labels.shard }} has pages or slots that no node of a provider returns intact."
           description: "Bring back the provider's missing nodes or disks."
       - alert: VadelmaRequestsFailing
         expr: sum(rate(vadelma_request_errors_total{status=~"500|503|504"}[5m])) > 0.001 * sum(rate(vadelma_request_duration_seconds_count[5m]))
@@ -130,6 +130,46 @@ groups:
         annotations:
           summary: "The sweep frees space more slowly than stores use it."
           description: "Lower the store rate, or add provider nodes."
+      - alert: VadelmaRoundsStalled
+        expr: max by (shard) (vadelma_rounds_stalled) == 1
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "Shard {{ $labels.shard }} serves only cached records."
+          description: "'vadelma status' names the provider that lacks the nodes or the space for its jobs."
+      - alert: VadelmaJobsBehind
+        expr: avg_over_time(vadelma_job_lag_ratio[5m]) > 0.75
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The jobs of shard {{ $labels.shard }} barely keep up with its requests."
+          description: "Compare the providers' disks and links and the gateways' CPU. Add provider nodes, or split the shard."
+      - alert: VadelmaJobsFailing
+        expr: sum by (instance) (increase(vadelma_failed_jobs_total[5m])) > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Jobs of gateway {{ $labels.instance }} keep failing."
+          description: "Its log names the provider and the cause."
+      - alert: VadelmaExtentsKept
+        expr: max by (shard) (vadelma_kept_extents) > 0
+        for: 6h
+        labels:
+          severity: warning
+        annotations:
+          summary: "Damaged slots keep extents of shard {{ $labels.shard }}, which delays erasure, drains and key retirement."
+          description: "'vadelma status' names the extents and their providers."
+      - alert: VadelmaArrayOverflow
+        expr: max by (shard) (delta(vadelma_array_overflows[1h])) > 0
+        for: 0m
+        labels:
+          severity: warning
+        annotations:
+          summary: "An array of shard {{ $labels.shard }} had too few slots."
+          description: "No data is lost. Report it as a bug."
       - alert: VadelmaErasureBehind
         expr: max by (shard) (vadelma_oldest_extent_age_seconds) > 0.75 * scalar(min(vadelma_erasure_deadline_seconds))
         for: 5m
@@ -137,14 +177,14 @@ groups:
           severity: critical
         annotations:
           summary: "Shard {{ $labels.shard }} may keep deleted data beyond the erasure deadline."
-          description: "Run vadelma status to find the outage or the unreadable pages that stop the sweep."
+          description: "Run vadelma status to find the outage or the unreadable data that stops the sweep or the refresh."
       - alert: VadelmaOldKeyInUse
         expr: min(vadelma_oldest_key_generation) < max(vadelma_key_generation)
         for: 48h
         labels:
           severity: warning
         annotations:
-          summary: "Pages still use an old key two days after a rotation."
+          summary: "Stored data still uses an old key two days after a rotation."
           description: "Run vadelma keys status."
       - alert: VadelmaDenialsHigh
         expr: sum(rate(vadelma_request_errors_total{status=~"401|403"}[5m])) > 1
@@ -177,7 +217,7 @@ groups:
           severity: warning
         annotations:
           summary: "Storage node {{ $labels.node }} is over 88% full."
-          description: "Add space or nodes before the sweep has to write more."
+          description: "Add space or nodes before stores are refused."
       - alert: VadelmaMixedReleases
         expr: count(count by (version) (vadelma_member_release)) > 1
         for: 24h

@@ -49,7 +49,7 @@ final class KeysCommand {
 
   @Command(
       name = "activate",
-      description = "Start using the new generation. The sweep moves all data to it.")
+      description = "Start using the new generation. The shards rewrite all data with it.")
   void activateKeys(
       @Parameters(
               paramLabel = "SAVED_KEYRING",

@@ -6,6 +6,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ZoneReport;
+import com.vadelma.vault.shard.api.EngineStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ final class StatusFormat {
 
   static String formatReport(ClusterReport report) {
     var lines = new ArrayList<String>();
+    boolean isOblivious = report.shards().stream().anyMatch(shard -> shard.engine() != null);
     if (!report.zones().isEmpty()) {
       lines.add(
           formatTable(
@@ -33,7 +35,15 @@ final class StatusFormat {
             StatusFormat::listGatewayCells));
     lines.add(
         formatTable(
-            List.of("SHARD", "STATE", "LEADER", "REPLICAS", "RECORDS", "BYTES", "REPAIR", "SWEEP"),
+            List.of(
+                "SHARD",
+                "STATE",
+                "LEADER",
+                "REPLICAS",
+                "RECORDS",
+                "BYTES",
+                "REPAIR",
+                isOblivious ? "JOBS" : "SWEEP"),
             report.shards(),
             StatusFormat::listShardCells));
     lines.add(
@@ -98,15 +108,18 @@ final class StatusFormat {
   }
 
   private static List<Object> listShardCells(ShardReport shard) {
+    EngineStatus engine = shard.engine();
     return List.of(
         shard.shard(),
-        shard.refusalCause() == null ? "serving" : formatConstant(shard.refusalCause()),
+        (shard.refusalCause() == null ? "serving" : formatConstant(shard.refusalCause()))
+            + (engine != null && engine.refilling() ? ", refilling" : "")
+            + (engine != null && engine.refreshing() ? ", refreshing" : ""),
         Objects.toString(shard.leader(), "-"),
         shard.currentMembers().size() + "/" + shard.members().size(),
         shard.recordCount(),
         shard.liveBytes(),
         shard.repairBacklogExtents(),
-        shard.sweepBacklogPages());
+        engine == null ? shard.sweepBacklogPages() : engine.unfinishedJobs());
   }
 
   private static List<Object> listProviderCells(ProviderReport provider, List<NodeReport> all) {

@@ -44,6 +44,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
   private final RoundClock clock;
   private final Refill refill;
   private final RefreshScheduler refreshes;
+  private final EngineMonitor monitor;
   private final List<Runnable> deletions = new ArrayList<>();
   private boolean hasPreparedLog;
 
@@ -70,6 +71,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
     refill = new Refill(context, storage.getArrays(), permutations, damage, reader);
     refreshes = new RefreshScheduler(context, proposer, storage, log, clock::isInUse);
+    monitor = new EngineMonitor(context, cache, rounds, refill);
   }
 
   void start() {
@@ -107,6 +109,10 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
       deletions.forEach(Runnable::run);
       deletions.clear();
     }
+  }
+
+  EngineMonitor getMonitor() {
+    return monitor;
   }
 
   int countReadyLogCells() {

@@ -318,6 +318,9 @@ final class Leader implements RecordImporter {
 
   private void runPeriodicChecks() {
     resizeCache();
+    if (dataPath != null) {
+      dataPath.getMonitor().sampleProgress();
+    }
     RefusalCause outage = findOutage();
     if (outage == RefusalCause.PROVIDER_UNAVAILABLE || outage == RefusalCause.RECOVERY_REQUIRED) {
       tracker.abandonUnproposed(outage);
@@ -381,7 +384,7 @@ final class Leader implements RecordImporter {
         cause,
         storage.getUnreachableProviders(),
         dataPath == null ? 0 : dataPath.countReadyLogCells(),
-        cache.getPinnedCount(),
+        0,
         0,
         storage.countDegradedExtents(),
         backup.countBacklog(),
@@ -397,9 +400,13 @@ final class Leader implements RecordImporter {
                 .filter(ShardStorage.NodeReport::rejectsWrites)
                 .map(ShardStorage.NodeReport::name)
                 .toList(),
-            backup.isBlocked() || backup.isProofOverdue()),
+            backup.isBlocked() || backup.isProofOverdue(),
+            dataPath != null && dataPath.getMonitor().areRoundsStalled()),
         growthLimit.getMinSpareRatio(),
-        tail.getPosition());
+        tail.getPosition(),
+        dataPath == null
+            ? null
+            : dataPath.getMonitor().createStatus(growthLimit.listRequiredBytes()));
   }
 
   private final class StorageHost implements ShardStorage.Host {

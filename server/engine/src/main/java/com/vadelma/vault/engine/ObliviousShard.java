@@ -133,16 +133,25 @@ public final class ObliviousShard implements Shard {
         directory.getRecordCount(),
         directory.getBodyBytes(),
         directory.getStoredSlotCount(),
-        countUnreadableSlots(),
+        countMissingSlots() + (int) directory.getPlaceholderCount(),
         findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
-            0, 0, MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
+            0, countStripedExtents(), MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
         new ShardStatus.ExtentRange(
             directory.getOldestPlannedCounter(), directory.getCounterAtLastUse()),
         leader == null ? null : leader.getStatus());
   }
 
-  private int countUnreadableSlots() {
+  private long countStripedExtents() {
+    long[] count = {0};
+    directory.forEachArray(array -> count[0] += array.layout().width() > 1 ? 1 : 0);
+    return count[0]
+        + directory.listLogExtents().stream()
+            .filter(extent -> extent.layouts().stream().anyMatch(layout -> layout.width() > 1))
+            .count();
+  }
+
+  private int countMissingSlots() {
     return (int)
         directory.listDamagedSlots().stream()
             .filter(damaged -> damaged.state() != DamagedSlot.State.RETURNED)

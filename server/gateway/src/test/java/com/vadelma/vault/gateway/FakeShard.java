@@ -154,6 +154,7 @@ final class FakeShard implements Shard {
             List.of(),
             ShardStatus.WriteFaults.NONE,
             null,
+            null,
             null);
     return CompletableFuture.completedFuture(
         new ShardStatus(

@@ -48,6 +48,7 @@ public final class ShardStorage {
   /**
    * The state of one node.
    *
+   * @param reachable whether it replies, and was listed since it last started
    * @param rejectsWrites whether it replies, but rejects or loses its puts
    * @param extentCount the finished arrays, log extents and backup extents on it
    */
@@ -250,7 +251,7 @@ public final class ShardStorage {
             node ->
                 new NodeReport(
                     node.getMember().name(),
-                    node.isReachable(),
+                    node.isReachable() && node.isVerified(),
                     node.isLowOnSpace(),
                     node.rejectsWrites(),
                     node.getExtentCount()

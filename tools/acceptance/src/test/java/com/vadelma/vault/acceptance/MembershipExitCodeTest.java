@@ -117,7 +117,22 @@ class MembershipExitCodeTest {
   private ClusterReport createReport(int backlogCount) {
     var shard =
         new ClusterReport.ShardReport(
-            0, "g0", null, List.of(), List.of(), true, 0, 0, backlogCount, 0, 0, 0, 0, 0, null);
+            0,
+            "g0",
+            null,
+            List.of(),
+            List.of(),
+            true,
+            0,
+            0,
+            backlogCount,
+            0,
+            0,
+            0,
+            0,
+            0,
+            null,
+            null);
     return new ClusterReport(
         ClusterReport.Health.HEALTHY,
         true,

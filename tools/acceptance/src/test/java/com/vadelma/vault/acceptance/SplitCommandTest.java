@@ -74,7 +74,7 @@ class SplitCommandTest {
       ClusterReport.GatewayReport gateway, Membership membership) {
     var shard =
         new ClusterReport.ShardReport(
-            0, "g0", null, List.of(), List.of(), true, 0, 0, 0, 0, 0, 0, 0, 0, null);
+            0, "g0", null, List.of(), List.of(), true, 0, 0, 0, 0, 0, 0, 0, 0, null, null);
     return new ClusterReport(
         ClusterReport.Health.HEALTHY,
         true,

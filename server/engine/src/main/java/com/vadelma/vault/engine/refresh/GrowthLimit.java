@@ -13,6 +13,8 @@ import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.repair.ProviderSpace;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -44,6 +46,7 @@ public final class GrowthLimit {
   private final ShardDirectory directory;
   private final ShardStorage storage;
   private final IntSupplier shardCount;
+  private final long[] requiredBytes = new long[Membership.PROVIDER_COUNT];
   private double minSpareRatio = 1 / MAX_USED_FRACTION - 1;
   private boolean hasSpace = true;
 
@@ -69,6 +72,7 @@ public final class GrowthLimit {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       double shardBytes =
           Math.max(0, estimateBytes(format, provider) - (double) storedBytes[provider]);
+      requiredBytes[provider] = storedBytes[provider] + (long) shardBytes;
       ProviderSpace space = storage.measureSpace(provider);
       double pendingBytes =
           shardBytes * space.expansion() * shardCount.getAsInt() + space.incomingBytes();
@@ -119,6 +123,11 @@ public final class GrowthLimit {
   /** Returns spare bytes per used byte with which every provider admits all stores. */
   public double getMinSpareRatio() {
     return minSpareRatio;
+  }
+
+  /** Returns by provider what the shard holds, or will hold under load, before parity. */
+  public List<Long> listRequiredBytes() {
+    return Arrays.stream(requiredBytes).boxed().toList();
   }
 
   public boolean admitsBlocks(int addedBlockCount) {

@@ -9,6 +9,7 @@ import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.engine.log.WriteAheadLog;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.repair.RepairSelector;
 import java.util.function.BooleanSupplier;
@@ -125,6 +126,7 @@ public final class RefreshScheduler {
 
   private void proposeRefresh(String cause) {
     LOG.info("shard {}: rewriting all extents because of {}", context.shard, cause);
+    context.metrics.addCount(Counter.REFRESHES, 1);
     refreshedKeyGeneration = context.getKeyring().getCurrentGeneration();
     proposeStart(
         new Command.StartRefresh(),
@@ -140,6 +142,7 @@ public final class RefreshScheduler {
           "shard {}: rewriting {} extents that lack a piece or must move",
           context.shard,
           counters.length);
+      context.metrics.addCount(Counter.EXTENTS_REPAIRED, counters.length);
       proposeStart(new Command.StartRepair(counters), () -> {});
     }
   }

@@ -145,7 +145,9 @@ public final class Rounds {
     unappliedStepCount -= round.stepCount();
     unappliedWriteBackCount -= round.stepCount() - round.blocks().length;
     context.metrics.addCount(Counter.DATA_ROUNDS, 1);
-    context.metrics.addCount(Counter.PAGES_READ, round.readingStepCount());
+    context.metrics.addCount(Counter.READING_STEPS, round.readingStepCount());
+    context.metrics.addCount(
+        Counter.WRITE_ONLY_STEPS, round.stepCount() - round.readingStepCount());
     readingSteps.add(taken.getFirstStep());
     reader.readRounds(
         List.of(taken), Priority.INTERACTIVE, () -> readingSteps.rem(taken.getFirstStep()));

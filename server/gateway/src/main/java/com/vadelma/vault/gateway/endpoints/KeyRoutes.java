@@ -163,7 +163,8 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
           // A follower may be replaying log entries from before the last retirement.
           if (shard.leader() != null || shard.oldestKeyGeneration() >= generations.getFirst()) {
             needs.addNeed(
-                shard.oldestKeyGeneration(), "shard " + shard.shard() + " has pages left to sweep");
+                shard.oldestKeyGeneration(),
+                "shard " + shard.shard() + " has data left to rewrite");
           }
           if (shard.leader() != null && shard.leader().servesFetches()) {
             ledShards.add(shard.shard());

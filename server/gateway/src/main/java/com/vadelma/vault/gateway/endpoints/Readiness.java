@@ -95,6 +95,9 @@ public record Readiness(
     if (faults.backupBlocked()) {
       problems.add("a shard's full backups fail, so its stores and deletes are refused");
     }
+    if (faults.roundsStalled()) {
+      problems.add("a shard's jobs or reads are stalled, so it serves only cached records");
+    }
     return problems;
   }
 

@@ -1,6 +1,10 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.shard.api.EngineStatus;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.util.List;
 import java.util.Objects;
@@ -84,6 +88,7 @@ public record ClusterReport(
    * @param balanced whether the members and the leader are those that the membership prescribes
    * @param oldExtents those of an earlier release, which the sweep has yet to convert
    * @param minSpareRatio as in the status of its leader; null if that is unknown
+   * @param engine as in the status of its leader
    */
   public record ShardReport(
       int shard,
@@ -100,7 +105,8 @@ public record ClusterReport(
       int quarantinedPages,
       long oldExtents,
       long stripedExtents,
-      @Nullable Double minSpareRatio) {}
+      @Nullable Double minSpareRatio,
+      @Nullable EngineStatus engine) {}
 
   /**
    * A provider.
@@ -142,6 +148,13 @@ public record ClusterReport(
         && 2 * listVoters().stream().filter(GatewayReport::reachable).count() > listVoters().size()
         && shards.stream()
             .noneMatch(shard -> shard.refusalCause() == RefusalCause.RECOVERY_REQUIRED);
+  }
+
+  /** Returns the redundancy of the new extents of {@code shards} on {@code activeNodes}. */
+  static Redundancy selectRedundancy(List<ShardReport> shards, List<StorageMember> activeNodes) {
+    boolean isOblivious = shards.stream().anyMatch(shard -> shard.engine() != null);
+    return Redundancy.forStripes(activeNodes)
+        .limitWidth(isOblivious ? Layout.MAX_WIDTH : Redundancy.MAX_WIDTH);
   }
 
   List<GatewayReport> listVoters() {

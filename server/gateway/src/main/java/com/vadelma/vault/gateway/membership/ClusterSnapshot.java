@@ -3,7 +3,6 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
@@ -70,7 +69,9 @@ final class ClusterSnapshot {
     var gateways =
         membership.gateways().stream().map(each -> describeGateway(each, shards)).toList();
     var providers =
-        IntStream.range(0, Membership.PROVIDER_COUNT).mapToObj(this::describeProvider).toList();
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToObj(provider -> describeProvider(provider, shards))
+            .toList();
     var nodes = membership.nodes().stream().map(this::describeNode).toList();
     var diagnosis = new Diagnosis(now, replicaCount);
     gateways.forEach(
@@ -91,6 +92,10 @@ final class ClusterSnapshot {
     streamLeaders()
         .filter(leader -> leader.status().writeFaults().backupBlocked())
         .forEach(leader -> diagnosis.addBlockedBackup(leader.shard().shard()));
+    streamLeaders()
+        .filter(leader -> leader.status().writeFaults().roundsStalled())
+        .map(leader -> leader.shard().shard())
+        .forEach(shard -> diagnosis.addStalledRounds(shard, inactiveChildren.contains(shard)));
     List<ZoneReport> zones = describeZones(new QuorumCheck(membership, gateways, shards));
     return new ClusterReport(
         diagnosis.getHealth(),
@@ -238,6 +243,7 @@ final class ClusterSnapshot {
           0,
           0,
           0,
+          null,
           null);
     }
     List<String> members = leader.group().members().stream().sorted().toList();
@@ -257,7 +263,8 @@ final class ClusterSnapshot {
         leader.shard().quarantinedPages(),
         leader.shard().extents().old(),
         leader.shard().extents().striped(),
-        leader.status().minSpareRatio());
+        leader.status().minSpareRatio(),
+        leader.status().engine());
   }
 
   private boolean isCurrent(String member, GroupStatus leader) {
@@ -309,7 +316,7 @@ final class ClusterSnapshot {
         .toList();
   }
 
-  private ProviderReport describeProvider(int provider) {
+  private ProviderReport describeProvider(int provider, List<ShardReport> shards) {
     boolean hasReachableNode =
         membership.nodes().stream()
             .anyMatch(node -> node.provider() == provider && getProbe(node.name()).reachable());
@@ -318,7 +325,7 @@ final class ClusterSnapshot {
         hasReachableNode
             && streamLeaders()
                 .noneMatch(leader -> leader.status().unreachableProviders().contains(provider)),
-        Redundancy.forStripes(membership.listActiveNodes(provider)).toString());
+        ClusterReport.selectRedundancy(shards, membership.listActiveNodes(provider)).toString());
   }
 
   private NodeReport describeNode(StorageMember member) {

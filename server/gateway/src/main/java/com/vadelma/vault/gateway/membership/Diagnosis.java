@@ -13,6 +13,8 @@ import com.vadelma.vault.gateway.membership.ClusterReport.Health;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import com.vadelma.vault.shard.api.EngineStatus;
+import com.vadelma.vault.shard.api.EngineStatus.KeptExtent;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.time.Duration;
 import java.time.Instant;
@@ -234,9 +236,32 @@ final class Diagnosis {
           "%s has %d extents of an earlier release, which the sweep is converting"
               .formatted(subject, shard.oldExtents()));
     }
+    EngineStatus engine = shard.engine();
     if (shard.quarantinedPages() > 0) {
-      addRedundancyProblem(subject + " has " + shard.quarantinedPages() + " unreadable pages");
+      addRedundancyProblem(
+          engine == null
+              ? subject + " has " + shard.quarantinedPages() + " unreadable pages"
+              : "%s has %d unreadable slots, and %d blocks of records lack one; 'vadelma unreadable' lists the records"
+                  .formatted(subject, shard.quarantinedPages(), engine.incompleteBlocks()));
     }
+    if (engine != null && !engine.keptExtents().isEmpty()) {
+      warnings.add(describeKeptExtents(subject, engine.keptExtents()));
+    }
+  }
+
+  private static String describeKeptExtents(String subject, List<KeptExtent> extents) {
+    return "%s keeps extents %s for their damaged slots at providers %s, which delays erasure, drains and the retirement of keys"
+        .formatted(
+            subject,
+            extents.stream().map(KeptExtent::counter).distinct().toList(),
+            extents.stream().map(KeptExtent::provider).distinct().sorted().toList());
+  }
+
+  void addStalledRounds(int shard, boolean isInactiveChild) {
+    available &= isInactiveChild;
+    problems.add(
+        "shard %d serves only cached records, because its jobs or reads are stalled; check that every provider has the nodes and the space for writes"
+            .formatted(shard));
   }
 
   void addBlockedBackup(int shard) {

@@ -214,7 +214,7 @@ final class ErasureTracker {
               .toList();
       if (!shards.isEmpty()) {
         obstacle =
-            "shards %s still use older extents; check their quarantined pages and sweep backlog"
+            "shards %s still use older extents; check their unreadable data, and that their sweep or refresh advances"
                 .formatted(shards);
       } else if (!servers.isEmpty()) {
         obstacle =

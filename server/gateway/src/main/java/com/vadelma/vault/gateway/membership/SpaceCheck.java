@@ -13,8 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Estimates from the nodes' reports whether a provider can hold its shares after a drain or a
@@ -55,13 +57,24 @@ record SpaceCheck(ClusterReport report) {
     if (minCapacityBytes.isEmpty()) {
       return Optional.empty();
     }
-    Redundancy redundancy = Redundancy.forStripes(nodes);
-    double columnBytes = growthFactor * estimateShareBytes() / redundancy.width();
+    Redundancy redundancy = ClusterReport.selectRedundancy(report.shards(), nodes);
+    double columnBytes = growthFactor * estimateRequiredBytes(provider) / redundancy.width();
     // An unreachable node counts like the smallest of the others.
     long[] capacities =
         redundancy.sumByFailureDomain(
             nodes, node -> findCapacityBytes(node).orElse(minCapacityBytes.get()));
     double requiredBytes = columnBytes * redundancy.nodeCount();
+    Optional<String> shortage =
+        describeShortage(
+            provider,
+            "the layout " + redundancy,
+            requiredBytes,
+            redundancy.nodeCount(),
+            capacities);
+    // The oblivious engine moves an extent by rewriting it in the new layout.
+    if (shortage.isPresent() || sumLeaderEstimates(provider).isPresent()) {
+      return shortage;
+    }
     // Peers copy an extent in its present layout, which may be narrower than that of new ones.
     double presentBytes =
         report.membership().nodes().stream()
@@ -71,15 +84,11 @@ record SpaceCheck(ClusterReport report) {
     int presentNodeCount =
         Math.min(redundancy.nodeCount(), estimatePresentLayout(provider).nodeCount());
     return describeShortage(
-            provider, "the layout " + redundancy, requiredBytes, redundancy.nodeCount(), capacities)
-        .or(
-            () ->
-                describeShortage(
-                    provider,
-                    "the present layout",
-                    presentBytes + requiredBytes * (1 - 1 / growthFactor),
-                    presentNodeCount,
-                    capacities));
+        provider,
+        "the present layout",
+        presentBytes + requiredBytes * (1 - 1 / growthFactor),
+        presentNodeCount,
+        capacities);
   }
 
   /** Each of the failure domains' {@code capacities} holds at most one of the columns. */
@@ -129,9 +138,14 @@ record SpaceCheck(ClusterReport report) {
     // The live bytes are a lower bound, for a cluster in which no node reports its space.
     double requiredBytes =
         growthFactor
-            * Math.max(
-                estimateShareBytes(),
-                report.shards().stream().mapToDouble(ClusterReport.ShardReport::liveBytes).sum());
+            * sumLeaderEstimates(provider)
+                .orElseGet(
+                    () ->
+                        Math.max(
+                            estimateShareBytes(),
+                            report.shards().stream()
+                                .mapToDouble(ClusterReport.ShardReport::liveBytes)
+                                .sum()));
     double maxBytes =
         nodes.stream()
             .mapToDouble(node -> settingsReader.apply(node.name()).computeMaxShareBytes())
@@ -147,9 +161,28 @@ record SpaceCheck(ClusterReport report) {
                 (long) (maxBytes / BYTES_PER_MIB)));
   }
 
+  /** Returns the bytes of the shares at {@code provider}, without copies or parity. */
+  private double estimateRequiredBytes(int provider) {
+    return sumLeaderEstimates(provider).orElseGet(this::estimateShareBytes);
+  }
+
   /**
-   * Returns the bytes of one provider's shares without copies or parity. All providers hold the
-   * same amount, so the median tolerates one false or incomplete report.
+   * Returns empty for the paged engine. The oblivious one stores different amounts at each
+   * provider, and its arrays grow for a while after its records. A shard without a leader counts
+   * like the mean of the others.
+   */
+  private Optional<Double> sumLeaderEstimates(int provider) {
+    OptionalDouble meanBytes =
+        report.shards().stream()
+            .flatMap(shard -> Stream.ofNullable(shard.engine()))
+            .mapToLong(engine -> engine.requiredBytes().get(provider))
+            .average();
+    return meanBytes.stream().map(bytes -> bytes * report.shards().size()).boxed().findAny();
+  }
+
+  /**
+   * Returns the bytes of one provider's pages without copies or parity. All providers hold the same
+   * amount, so the median tolerates one false or incomplete report.
    */
   private double estimateShareBytes() {
     double[] estimates =
@@ -172,8 +205,8 @@ record SpaceCheck(ClusterReport report) {
     List<StorageMember> nodes = listNodes(provider);
     double minBytes =
         MIN_LOADED_FRACTION * nodes.stream().mapToLong(this::getUsedBytes).max().orElse(0);
-    return Redundancy.forStripes(
-        nodes.stream().filter(node -> getUsedBytes(node) >= minBytes).toList());
+    return ClusterReport.selectRedundancy(
+        report.shards(), nodes.stream().filter(node -> getUsedBytes(node) >= minBytes).toList());
   }
 
   private List<StorageMember> listNodes(int provider) {

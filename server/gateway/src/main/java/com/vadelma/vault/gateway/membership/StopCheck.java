@@ -176,10 +176,12 @@ public final class StopCheck {
                       Objects.requireNonNullElse(node.spareBytes(), 0L)))
           .ifPresent(space -> spaces.put(member, space));
     }
-    double spareRatio = NodeSpace.computeSpareRatio(spaces, Redundancy.forStripes(activeNodes));
+    Redundancy redundancy = ClusterReport.selectRedundancy(report.shards(), activeNodes);
+    double spareRatio = NodeSpace.computeSpareRatio(spaces, redundancy);
     Predicate<StorageMember> hasSpace =
         member -> findRemainingNode.apply(member).filter(node -> !node.lowSpace()).isPresent();
-    return !PeerGroup.listGroupsWithQuorum(activeNodes, hasSpace).isEmpty()
+    return PeerGroup.listEligibleGroups(activeNodes).stream()
+            .anyMatch(group -> group.hasWriteQuorum(redundancy.width(), hasSpace))
         && report.shards().stream()
             .allMatch(
                 shard -> shard.minSpareRatio() == null || spareRatio >= shard.minSpareRatio());

@@ -5,6 +5,8 @@ import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.ShardTable;
+import com.vadelma.vault.shard.api.EngineStatus;
+import com.vadelma.vault.shard.api.EngineStatus.KeptExtent;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
@@ -44,13 +46,14 @@ public final class GatewayMetrics {
     addShardGauge(
         "oldest_extent_age_seconds",
         "Age of the oldest extent",
-        status -> status.extents().oldestAgeSeconds());
+        GatewayMetrics::getErasureAgeSeconds);
     addLeaderGauge("pad_pool_size", "Fewest unused pads at a provider", LeaderStatus::padPoolSize);
     addLeaderGauge("relocation_pool_size", "Entries to relocate", LeaderStatus::shufflePoolSize);
     addLeaderGauge(
         "sweep_backlog_pages", "Pages beyond the space factor", LeaderStatus::sweepBacklogPages);
     addLeaderGauge(
         "repair_backlog_extents", "Extents that lack a copy", LeaderStatus::repairBacklogExtents);
+    addEngineGauges();
     addNodeGauge(
         "node_unreachable", "1 if a storage node does not reply", node -> !node.reachable());
     addNodeGauge("node_low_space", "1 if a storage node is nearly full", NodeStatus::lowSpace);
@@ -66,6 +69,37 @@ public final class GatewayMetrics {
         "provider_unwritable",
         "1 if a provider replies but takes no writes",
         leader -> leader.writeFaults().providers());
+  }
+
+  private static long getErasureAgeSeconds(ShardStatus status) {
+    EngineStatus engine = getLeader(status).engine();
+    return engine == null ? status.extents().oldestAgeSeconds() : engine.deadDataAgeSeconds();
+  }
+
+  private void addEngineGauges() {
+    addLeaderGauge(
+        "rounds_stalled",
+        "1 if only cached records are served",
+        leader -> leader.writeFaults().roundsStalled() ? 1 : 0);
+    addEngineGauge("blocks", "Blocks of records", EngineStatus::blockCount);
+    addEngineGauge("pinned_blocks", "Blocks that must stay cached", EngineStatus::pinnedBlocks);
+    addEngineGauge("dirty_blocks", "Blocks that are only in the log", EngineStatus::dirtyBlocks);
+    addEngineGauge("unfinished_jobs", "Planned or running jobs", EngineStatus::unfinishedJobs);
+    addEngineGauge("job_lag_ratio", "Used fraction of the jobs' lag", EngineStatus::lagFraction);
+    addEngineGauge("array_overflows", "Overflows since creation", EngineStatus::overflowCount);
+    addEngineGauge("refreshing", "1 during a refresh or repair", e -> e.refreshing() ? 1 : 0);
+    addEngineGauge("refilling", "1 while pinned blocks are restored", e -> e.refilling() ? 1 : 0);
+    addEngineGauge("incomplete_blocks", "Blocks that lack a slot", EngineStatus::incompleteBlocks);
+    addEngineGauge(
+        "kept_extents",
+        "Extents that damaged slots keep",
+        engine -> engine.keptExtents().stream().map(KeptExtent::counter).distinct().count());
+  }
+
+  /** Reports 0 for a shard without an {@link EngineStatus}, so that every query has samples. */
+  private void addEngineGauge(String name, String help, ToDoubleFunction<EngineStatus> value) {
+    addLeaderGauge(
+        name, help, leader -> leader.engine() == null ? 0 : value.applyAsDouble(leader.engine()));
   }
 
   public PrometheusRegistry getRegistry() {

@@ -60,6 +60,7 @@ class DrainAtSplitStartTest {
             0,
             0,
             0,
+            null,
             null);
     var diagnosis = new Diagnosis(cluster.now, 3);
     diagnosis.checkShard(shard, true);

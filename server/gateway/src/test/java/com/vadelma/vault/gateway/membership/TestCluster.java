@@ -9,6 +9,7 @@ import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.protocol.Response.NodeState;
+import com.vadelma.vault.shard.api.EngineStatus;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
@@ -51,6 +52,8 @@ final class TestCluster {
   List<String> nodesWithoutCopy = List.of();
   double minSpareRatio;
   Long backupPosition;
+  EngineStatus engine;
+  int quarantinedPages;
   List<String> raftMembers = List.of("g0", "g1", "g2");
   long followerCommitIndex = 10_000;
   long leaderMembershipVersion = 1;
@@ -167,7 +170,8 @@ final class TestCluster {
             views,
             writeFaults,
             minSpareRatio,
-            backupPosition);
+            backupPosition,
+            engine);
     long index = isLeader ? 10_000 : followerCommitIndex;
     Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
     return new GatewayStatus(
@@ -185,7 +189,15 @@ final class TestCluster {
         "",
         List.of(
             new ShardStatus(
-                0, 0, 0, 0, 0, 1, ShardStatus.ExtentCounts.NONE, null, isLeader ? leader : null)),
+                0,
+                0,
+                0,
+                0,
+                quarantinedPages,
+                1,
+                ShardStatus.ExtentCounts.NONE,
+                null,
+                isLeader ? leader : null)),
         Stream.concat(
                 Stream.of(new GroupStatus(0, role, 1, index, index, "g0", raftMembers, "")),
                 Stream.ofNullable(childGroups.get(name)))

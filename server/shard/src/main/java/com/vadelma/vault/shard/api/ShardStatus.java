@@ -66,6 +66,7 @@ public record ShardStatus(
    * @param minSpareRatio the spare bytes per used byte that each provider needs for stores to be
    *     admitted; null from release 0.3.0
    * @param backupPosition that of the last applied log entry; null from release 0.3.0
+   * @param engine null from the paged engine, and from a leader that is starting
    */
   public record LeaderStatus(
       @Nullable RefusalCause refusalCause,
@@ -78,7 +79,8 @@ public record ShardStatus(
       List<NodeStatus> nodes,
       WriteFaults writeFaults,
       @Nullable Double minSpareRatio,
-      @Nullable Long backupPosition) {
+      @Nullable Long backupPosition,
+      @Nullable EngineStatus engine) {
     /** A gateway of release 0.2.0 reports no {@code writeFaults}. */
     public LeaderStatus {
       writeFaults = Objects.requireNonNullElse(writeFaults, WriteFaults.NONE);
@@ -97,17 +99,20 @@ public record ShardStatus(
    * @param nodes the names of the nodes that reject or lose puts
    * @param backupBlocked whether stores and deletes are refused because the directory backup needs
    *     a full backup, and those fail; absent from release 0.3.0
+   * @param roundsStalled whether the oblivious engine's rounds wait without progress, so that only
+   *     cached records are served
    */
-  public record WriteFaults(List<Integer> providers, List<String> nodes, boolean backupBlocked) {
+  public record WriteFaults(
+      List<Integer> providers, List<String> nodes, boolean backupBlocked, boolean roundsStalled) {
     public static final WriteFaults NONE = new WriteFaults(List.of(), List.of());
 
     public WriteFaults(List<Integer> providers, List<String> nodes) {
-      this(providers, nodes, false);
+      this(providers, nodes, false, false);
     }
 
     /** Returns these faults with {@code backupBlocked} replaced. */
     public WriteFaults withBackupBlocked(boolean isBlocked) {
-      return new WriteFaults(providers, nodes, isBlocked);
+      return new WriteFaults(providers, nodes, isBlocked, roundsStalled);
     }
 
     /** Returns the union of these faults and {@code other}. */
@@ -115,7 +120,8 @@ public record ShardStatus(
       return new WriteFaults(
           Stream.concat(providers.stream(), other.providers.stream()).distinct().toList(),
           Stream.concat(nodes.stream(), other.nodes.stream()).distinct().toList(),
-          backupBlocked || other.backupBlocked);
+          backupBlocked || other.backupBlocked,
+          roundsStalled || other.roundsStalled);
     }
   }
 

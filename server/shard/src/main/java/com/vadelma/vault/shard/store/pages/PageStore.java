@@ -345,6 +345,7 @@ public final class PageStore {
         nodeStatuses,
         nodes.findWriteFaults().withBackupBlocked(backup.isBlocked()),
         sweeper.getMinSpareRatio(),
-        backup.getPosition());
+        backup.getPosition(),
+        null);
   }
 }
