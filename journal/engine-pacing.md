@@ -60,3 +60,20 @@ All changes together, 3d7b06d4 against 76f3ed67, alternating, on the machine of 
 | Saturated, thousand operations/s | 21.6; 29.5; 49.0 | 21.5; 31.6; 25.9 |
 
 The slow state is gone. The saturated rate follows the disk's state, and three runs show no difference.
+
+## A quiet shard
+
+A shard in use sent a round of at least 8 steps every 6 ms, whatever it needed. The target is 15 MB/s at 50 requests a second.
+`engine-cost --records 5000 --rate 50` counted the puts with full pads and 4+2 stripes, one seed each.
+
+| Design | Steps a second | MB/s written |
+| --- | --- | --- |
+| A round in every round delay | 1,333 | 29.0 |
+| **Rounds up to three delays apart, by the mean of 30 s** | 444 | 10.8 |
+
+Log batches, probes and heartbeats keep their ticks, so stores and hits are as fast as before. A miss waits up to 18 ms for its round instead of 6.
+The cost is the time of a medium record: writes follow steps, so 15 MB/s allows about 600 blocks a second however they are grouped.
+A burst used to leave its last 256 blocks to the smallest rounds, which would now take 0.6 s. Two fixed rounds of 128 steps follow it instead.
+Continuing the burst until the queue is empty was rejected, because the number of its rounds would show how many blocks were left.
+
+A new leader starts unspaced, which costs 30 s of the higher rate. Starting spaced would give a shard with 450 to 1,300 misses a second a backlog after each change of leader.

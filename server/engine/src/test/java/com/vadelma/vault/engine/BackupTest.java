@@ -69,9 +69,13 @@ class BackupTest {
   @ParameterizedTest(name = "provider {0}")
   @ValueSource(ints = {0, 1, 2, 3})
   void committedDeleteIsAnsweredAlthoughAProviderFallsSilent(int provider) {
-    fixture.storeRecords(0, 4, 1);
-    // Each delete falls on another closing provider, so one falls on the silent one.
-    for (int id = 0; id < 4; id++) {
+    int recordCount = 16;
+    fixture.storeRecords(0, recordCount, 1);
+    // The closing provider rotates with the batches. The deletes go on until it is the silent one.
+    int id = 0;
+    for (;
+        id < 4 || (id < recordCount && fixture.getCount(Counter.BACKUP_FALLBACK_BATCHES) == 0);
+        id++) {
       backup.advanceMillis(12_000 + 50 * id);
       fixture.execute(createFetch(0));
       backup.advanceMillis(50 * id);
@@ -86,7 +90,7 @@ class BackupTest {
       backup.listNodes(provider).forEach(node -> node.setLink(Link.UP));
     }
     assertThat(fixture.getCount(Counter.BACKUP_FALLBACK_BATCHES)).isPositive();
-    assertThat(backup.recover().state().directory().getRecordCount()).isZero();
+    assertThat(backup.recover().state().directory().getRecordCount()).isEqualTo(recordCount - id);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.vadelma.vault.engine.rounds;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.directory.commands.Command;
@@ -7,7 +8,8 @@ import com.vadelma.vault.engine.core.SizeLadder;
 
 /**
  * Decides the reading steps of rounds. Rounds that followed each miss would show the size of a
- * chart in each shard, so the count follows the mean of 30 s; see journal/engine-options.md.
+ * chart in each shard, so the count follows the mean of 30 s; see journal/engine-options.md. If
+ * even the smallest round would be mostly cover, that mean also spaces the rounds out.
  */
 final class RoundSizer {
   private static final int MAX_BASE_STEPS = 256;
@@ -26,33 +28,57 @@ final class RoundSizer {
 
   private static final int BURST_ROUNDS = 3;
 
+  /**
+   * These rounds follow every burst, and take the blocks below the threshold, for which the
+   * smallest rounds would need over half a second. They do not show how many were left.
+   */
+  private static final int BURST_TAIL_ROUNDS = 2;
+
+  /** The longest wait of a miss for its round, which leaves most of a p99 of 50 ms to the read. */
+  private static final long MAX_ROUND_SPACING_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The mean m for which m + 2 sqrt(m) is the smallest round's 8 steps. */
+  private static final double MIN_ROUND_MEAN_BLOCKS = 4;
+
   private final Interval period = new Interval();
 
   /** The time in which every round has left blocks waiting. */
   private final Interval backlog = new Interval();
 
+  private final int maxDelaysPerRound;
   private int baseSteps;
-  private long roundCount;
+  private int remainingTailRounds;
+
+  /** A new leader does not know the mean, so it assumes that the shard is busy. */
+  private int delaysPerRound = 1;
+
+  private long delayCount;
   private long periodNanos = MAX_PERIOD_NANOS;
 
   private final class Interval {
     long startNanos;
-    long startRoundCount;
+    long startDelayCount;
     long startMissedCount;
 
     void restart(long nowNanos, long missedCount) {
       startNanos = nowNanos;
-      startRoundCount = roundCount;
+      startDelayCount = delayCount;
       startMissedCount = missedCount;
     }
 
+    /** Returns the missed blocks per round delay. */
+    double computeMean(long missedCount) {
+      return (double) (missedCount - startMissedCount) / (delayCount - startDelayCount);
+    }
+
     int computeSteps(long missedCount) {
-      double mean = (double) (missedCount - startMissedCount) / (roundCount - startRoundCount);
+      double mean = computeMean(missedCount);
       return SizeLadder.roundUp((int) Math.min(mean + 2 * Math.sqrt(mean), MAX_BASE_STEPS));
     }
   }
 
-  RoundSizer(int initialSteps, long nowNanos) {
+  RoundSizer(int initialSteps, long roundDelayNanos, long nowNanos) {
+    maxDelaysPerRound = (int) Math.max(1, MAX_ROUND_SPACING_NANOS / Math.max(1, roundDelayNanos));
     baseSteps = SizeLadder.roundUp(Math.min(initialSteps, MAX_BASE_STEPS));
     period.restart(nowNanos, 0);
     backlog.restart(nowNanos, 0);
@@ -63,31 +89,39 @@ final class RoundSizer {
   }
 
   /**
-   * Returns the reading steps of the next round. Must be called once for each round delay in which
-   * the shard is in use, even if no round can leave.
+   * Returns the reading steps of this round delay, which are 0 between spaced rounds. Must be
+   * called once for each round delay in which the shard is in use, even if no round can leave.
    *
    * @param missedCount the blocks that have been missed so far
    */
   int computeReadingSteps(long nowNanos, long missedCount, int waitingCount) {
-    roundCount++;
+    delayCount++;
     if (waitingCount <= baseSteps) {
       backlog.restart(nowNanos, missedCount);
     }
     if (nowNanos - period.startNanos >= periodNanos) {
       periodNanos = Math.min(2 * periodNanos, MAX_PERIOD_NANOS);
       baseSteps = period.computeSteps(missedCount);
+      double delays = MIN_ROUND_MEAN_BLOCKS / period.computeMean(missedCount);
+      delaysPerRound = (int) Math.clamp(delays, 1, maxDelaysPerRound);
       period.restart(nowNanos, missedCount);
     }
     if (nowNanos - backlog.startNanos >= BACKLOG_NANOS) {
       baseSteps = Math.max(baseSteps, backlog.computeSteps(missedCount));
+      delaysPerRound = 1;
       periodNanos = MIN_PERIOD_NANOS;
       period.restart(nowNanos, missedCount);
       backlog.restart(nowNanos, missedCount);
     }
     if (waitingCount > BURST_THRESHOLD && waitingCount > BURST_ROUNDS * baseSteps) {
       int burstSteps = 2 * Integer.highestOneBit(waitingCount / BURST_ROUNDS);
+      remainingTailRounds = BURST_TAIL_ROUNDS;
       return Math.clamp(burstSteps, baseSteps, Command.Round.MAX_STEPS);
     }
-    return baseSteps;
+    if (remainingTailRounds > 0) {
+      remainingTailRounds--;
+      return Math.max(baseSteps, BURST_THRESHOLD / BURST_TAIL_ROUNDS);
+    }
+    return delayCount % delaysPerRound == 0 ? baseSteps : 0;
   }
 }

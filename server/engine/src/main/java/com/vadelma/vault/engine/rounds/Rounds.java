@@ -63,7 +63,7 @@ public final class Rounds {
             .mapToInt(TakenRound::getReadingStepCount)
             .min()
             .orElse(0);
-    sizer = new RoundSizer(inheritedSteps, context.nanoTime());
+    sizer = new RoundSizer(inheritedSteps, context.roundDelayNanos, context.nanoTime());
   }
 
   /** Returns the step before which all of this leader's rounds are complete. */

@@ -1,0 +1,75 @@
+package com.vadelma.vault.engine.rounds;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RoundSizerTest {
+  private static final long DELAY_NANOS = MILLISECONDS.toNanos(6);
+
+  private final RoundSizer sizer = new RoundSizer(0, DELAY_NANOS, 0);
+  private long nowNanos;
+  private long missedCount;
+  private int waitingCount;
+
+  /** Returns the reading steps of the next round delay, in which {@code count} blocks miss. */
+  private int runDelay(int count) {
+    nowNanos += DELAY_NANOS;
+    missedCount += count;
+    waitingCount += count;
+    int steps = sizer.computeReadingSteps(nowNanos, missedCount, waitingCount);
+    waitingCount = Math.max(0, waitingCount - steps);
+    return steps;
+  }
+
+  private List<Integer> runDelays(int delayCount, int missesPerDelay) {
+    return IntStream.range(0, delayCount).mapToObj(_ -> runDelay(missesPerDelay)).toList();
+  }
+
+  private void runSeconds(int seconds, int missesPerDelay) {
+    runDelays((int) (SECONDS.toNanos(seconds) / DELAY_NANOS), missesPerDelay);
+  }
+
+  @Test
+  void quietShardHasARoundInEveryThirdDelayAfterOnePeriod() {
+    assertThat(runDelays(6, 1)).containsOnly(8);
+    runSeconds(31, 1);
+
+    assertThat(runDelays(6, 1)).containsExactlyInAnyOrder(8, 8, 0, 0, 0, 0);
+  }
+
+  @Test
+  void chartDoesNotChangeTheRoundsOfAQuietShard() {
+    runSeconds(31, 0);
+    List<Integer> expectedRounds = runDelays(120, 0);
+    waitingCount = 250;
+    missedCount += 250;
+
+    assertThat(runDelays(120, 0)).isEqualTo(expectedRounds);
+    assertThat(waitingCount).isZero();
+  }
+
+  @Test
+  void backlogOfOneSecondEndsTheSpacing() {
+    runSeconds(31, 0);
+    runSeconds(2, 4);
+
+    assertThat(runDelays(6, 4)).containsOnly(8);
+    assertThat(waitingCount).isZero();
+  }
+
+  @Test
+  void burstEndsWithEqualRoundsWhateverIsLeft() {
+    runSeconds(31, 0);
+    for (int blockCount : List.of(257, 383)) {
+      assertThat(runDelay(blockCount)).isEqualTo(128);
+      assertThat(runDelays(2, 0)).containsOnly(128);
+      assertThat(waitingCount).isZero();
+      assertThat(runDelays(3, 0)).containsExactlyInAnyOrder(8, 0, 0);
+    }
+  }
+}
