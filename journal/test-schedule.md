@@ -110,3 +110,35 @@ By itself, `OpenApiTest` failed on four cores with either JIT thresholds, twice 
 once in 24 s on a warm cluster. On four cores it also failed both with and without the nodes' limit on bulk writes.
 **It is unknown whether that store became slower:** 0.4.0 [also missed that timeout on starved cores](untested-issues.md#seen-and-never-traced), but the test's earlier recorded time was 23 s.
 No run has compared both releases on four cores.
+
+## A host that is 2.3 times slower
+
+The next whole run took 71 minutes and 109,000 CPU seconds, and failed eight tests of the paged engine: one fault scenario on eight cores, and six acceptance classes on four.
+The machine stayed in that state for hours. The hypervisor withheld almost no time, so the usual sign of a busy host was absent.
+
+| Probe, on the otherwise idle machine | Result |
+| --- | --- |
+| `LongConditionsTest` on four cores | 309 CPU seconds, for 137 before |
+| A dependent random read within 2 MB; within 8 MB | 19 to 310 ns, changing from run to run; 210 to 300 ns. The processor's third-level cache should hold both. |
+| The first touch of memory that was freed 5 s earlier; just before | 3.2 s per GB; 0.27 |
+
+So other guests probably fill the shared cache, which slows a JVM most. **My first guess was the cost of touching memory,** since the guest returns free pages to its host. A profile gave that 1%.
+
+A paged cluster needs about two cores for each shard even when it is idle. On such a host that fills four cores, requests time out, and the retries waste more.
+
+| Class, on the slow host | Four cores: wall; CPU seconds | Eight cores |
+| --- | --- | --- |
+| `PackageTest` | 1,277; 3,725, failed | 379; 1,590 |
+| `RecoveryTest` | 923; 2,845, failed | 507; 2,236 |
+| `OperationsTest` | 707; 2,550, failed | 166; 903 |
+| `RepairTest` | 567; 1,556, failed | 123; 601 |
+| `DrainTest` | 313; 1,163, failed | 102; 612 |
+
+These are single runs, an hour apart. **Clusters now get eight cores, and the fault scenarios sixteen.** No test's limit, timing, workload or seed changed.
+That costs time on a fast host, where four cores were enough. Packing the cores tightly was the wrong aim: a run that fails on a slow host is worth less than one that is always slower.
+
+| Provider nodes' JVM, by itself | CPU seconds of `KeyRotationTest` on eight cores | Kept |
+| --- | --- | --- |
+| Ten times C2's thresholds | 842 | No |
+| **C1 alone** | 692 | Yes. Their TLS is native, so they lose no cipher's intrinsics. |
+| C1 alone, without huge pages | 812 | No |

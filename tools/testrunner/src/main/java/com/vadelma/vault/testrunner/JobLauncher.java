@@ -15,12 +15,16 @@ import java.util.stream.Collectors;
 /** Runs a job in a {@link TestWorker} and prints its results. Any thread may call it. */
 final class JobLauncher {
   /**
-   * Ten times the default thresholds of the C2 compiler. A test's nodes end before most of its work
-   * pays off, but they still need its intrinsics for ciphers. This saves a fifth of the CPU time.
+   * Ten times the default thresholds of the C2 compiler. A test's gateways end before most of its
+   * work pays off, but they still need its intrinsics for ciphers. This saves a fifth of the CPU
+   * time.
    */
-  private static final String SHORT_LIVED_NODE_OPTIONS =
+  private static final String SHORT_LIVED_GATEWAY_OPTIONS =
       "-XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=6000"
           + " -XX:Tier4CompileThreshold=150000";
+
+  /** A provider node's only cipher is native TLS, so it needs neither C2 nor its profiling. */
+  private static final String SHORT_LIVED_PROVIDER_OPTIONS = "-XX:TieredStopAtLevel=1";
 
   private final Path root;
   private final Path logDirectory;
@@ -50,8 +54,8 @@ final class JobLauncher {
       // The JVM encodes the arguments of child processes in the locale's encoding.
       builder.environment().put("LC_ALL", "C.UTF-8");
       if (!job.kind().needsFullSpeed()) {
-        builder.environment().putIfAbsent("VADELMA_GATEWAY_OPTS", SHORT_LIVED_NODE_OPTIONS);
-        builder.environment().putIfAbsent("VADELMA_PROVIDER_OPTS", SHORT_LIVED_NODE_OPTIONS);
+        builder.environment().putIfAbsent("VADELMA_GATEWAY_OPTS", SHORT_LIVED_GATEWAY_OPTIONS);
+        builder.environment().putIfAbsent("VADELMA_PROVIDER_OPTS", SHORT_LIVED_PROVIDER_OPTIONS);
       }
       int exitCode = builder.start().onExit().join().exitValue();
       var report = new StringBuilder(describeEvent("ended", job, cores)).append('\n');

@@ -9,14 +9,15 @@ enum TestKind {
   LARGE_SIMULATION("class LargeShardLeakageTest ", 8, 600),
   SIMULATION("package com.vadelma.vault.simulation[.;]", 4, 20),
   /** The scenarios limit refusals, and the time until service resumes. */
-  FAULT_SCENARIOS("\n@Tag\\(\"faults\"\\)", 8, 300),
+  FAULT_SCENARIOS("\n@Tag\\(\"faults\"\\)", 16, 300),
   /** Several clusters at once. A starved one has larger rounds, which weaken the controls. */
   LEAKAGE_RUNS("class (LeakageSuite|FullSizeControls)Test ", 8, 600),
   /** On four cores, a cluster of 27 nodes can need more than a store's timeout for 16 MiB. */
   LARGE_RECORDS("SharedCluster.class\\)\nclass (OpenApi|Limits|MediaType)Test ", 8, 60),
   /** The classes of one JVM use the same cluster. */
-  SHARED_CLUSTER("@ExtendWith\\(SharedCluster.class\\)", 4, 30),
-  ACCEPTANCE("package com.vadelma.vault.acceptance[.;]", 4, 60),
+  SHARED_CLUSTER("@ExtendWith\\(SharedCluster.class\\)", 8, 30),
+  /** On a slow host an idle cluster fills four cores, and starved nodes then waste more. */
+  ACCEPTANCE("package com.vadelma.vault.acceptance[.;]", 8, 60),
   /** With fewer than four cores, a gateway would have only one event loop of each type. */
   UNIT("", 4, 3);
 
