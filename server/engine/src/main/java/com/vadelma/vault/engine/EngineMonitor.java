@@ -2,7 +2,7 @@ package com.vadelma.vault.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.DamagedExtent;
 import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.cache.BlockCache;
@@ -77,7 +77,7 @@ final class EngineMonitor {
         computeDeadDataAgeSeconds(),
         directory.isRefreshing(),
         !refill.isComplete(),
-        directory.getIncompleteBlockCount(),
+        directory.getDamage().getIncompleteBlockCount(),
         listKeptExtents(),
         requiredBytes);
   }
@@ -94,22 +94,7 @@ final class EngineMonitor {
         / Math.max(1, job.deadline() - job.dueClock());
   }
 
-  /** Relies on the order of the slots, in which those of one extent and provider are adjacent. */
-  private List<KeptExtent> listKeptExtents() {
-    var extents = new ArrayList<KeptExtent>();
-    for (DamagedSlot damaged : directory.listDamagedSlots()) {
-      if (damaged.state() == DamagedSlot.State.ABANDONED) {
-        continue;
-      }
-      long counter = damaged.slot().counter();
-      int provider = damaged.slot().provider();
-      boolean isListed =
-          !extents.isEmpty()
-              && extents.getLast().counter() == counter
-              && extents.getLast().provider() == provider;
-      int previousCount = isListed ? extents.removeLast().damagedSlots() : 0;
-      extents.add(new KeptExtent(counter, provider, previousCount + 1));
-    }
-    return extents;
-  }
+private List<KeptExtent> listKeptExtents() {
+return directory.getDamage().listExtents().stream().filter(DamagedExtent::isKept).map(extent -> new KeptExtent(extent.counter(), extent.provider(), extent.missingCount() + extent.returnedCount())).toList();
+}
 }

@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.blocks.BlockTable;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.backup.BackedUpState;
@@ -32,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,6 +181,16 @@ final class Leader implements RecordImporter {
 
   void finishTransfer() {
     finishedTransferCount++;
+  }
+
+  boolean tryAbandonMissingSlots(LongConsumer onApplied) {
+    if (phase != Phase.SERVING || storage.hasFoundUnknownExtent()) {
+      return false;
+    }
+    proposer.enqueueCommand(
+        new Command.AbandonDamage(),
+        result -> onApplied.accept(((CommandResult.DamageAbandoned) result).slotCount()));
+    return true;
   }
 
   /** Delivers the result of this leader's oldest unapplied command. */
@@ -449,6 +461,16 @@ final class Leader implements RecordImporter {
     @Override
     public List<LogExtent> listLogExtents() {
       return directory.listLogExtents();
+    }
+
+    @Override
+    public List<RetainedLog> listWrittenLogs() {
+      return directory.listWrittenLogs();
+    }
+
+    @Override
+    public boolean isSuperseded(long counter) {
+      return directory.getDamage().isSuperseded(counter);
     }
   }
 }

@@ -7,9 +7,9 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.codec.LogEntryCodec;
 import com.vadelma.vault.directory.commands.LogEntry;
-import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.backup.BackedUpState;
+import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
@@ -133,7 +133,7 @@ public final class ObliviousShard implements Shard {
         directory.getRecordCount(),
         directory.getBodyBytes(),
         directory.getStoredSlotCount(),
-        countMissingSlots() + (int) directory.getPlaceholderCount(),
+countUnreadableBlocks() + (int) directory.getPlaceholderCount(),
         findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
             0, countStripedExtents(), MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
@@ -141,6 +141,7 @@ public final class ObliviousShard implements Shard {
             directory.getOldestPlannedCounter(), directory.getCounterAtLastUse()),
         leader == null ? null : leader.getStatus());
   }
+
 
   private long countStripedExtents() {
     long[] count = {0};
@@ -151,11 +152,40 @@ public final class ObliviousShard implements Shard {
             .count();
   }
 
-  private int countMissingSlots() {
+  
+  /** An evicted block can be in both counts, so the result is at least half the true count. */
+  private int countUnreadableBlocks() {
     return (int)
-        directory.listDamagedSlots().stream()
-            .filter(damaged -> damaged.state() != DamagedSlot.State.RETURNED)
-            .count();
+        Math.max(
+            directory.getDamage().countUnreadableBlocks(),
+            replicator.getCache().getIncompleteCount());
+  }
+
+  /**
+   * Gives up all missing slots, so that their extents can be deleted. A record that lacks one stays
+   * unreadable until it is overwritten or deleted.
+   *
+   * @return the count of those slots. It never completes if the leader stops first.
+   */
+  public CompletableFuture<Long> abandonMissingSlots() {
+    var slotCount = new CompletableFuture<Long>();
+    environment
+        .scheduler()
+        .execute(
+            () -> {
+              if (DamageTracker.hasReturnBacklog(directory)) {
+                slotCount.completeExceptionally(
+                    new IllegalStateException(
+                        "the missing slots of shard "
+                            + environment.shard()
+                            + " are returning; try again when they have"));
+              } else if (leader == null || !leader.tryAbandonMissingSlots(slotCount::complete)) {
+                slotCount.completeExceptionally(
+                    new IllegalStateException(
+                        "this replica does not serve shard " + environment.shard()));
+              }
+            });
+    return slotCount;
   }
 
   @Override

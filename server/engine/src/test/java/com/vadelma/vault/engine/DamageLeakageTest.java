@@ -84,7 +84,7 @@ class DamageLeakageTest {
       withholdSlot(withholdsLiveSlot ? liveSlot : unusedSlot);
       runFetches(1500);
       forger.returnAllSlots();
-      for (int count = 0; getDirectory().getDamagedSlotCount() > 0; count++) {
+      for (int count = 0; getDirectory().getDamage().listExtents().size() > 0; count++) {
         assertThat(count).as("seconds until the slot is dropped").isLessThan(60);
         runFetches(200);
       }
@@ -109,7 +109,7 @@ class DamageLeakageTest {
         submitFetch();
         fixture.scheduler.advanceTime(Duration.ofMillis(5));
         maxIncompleteBlockCount =
-            Math.max(maxIncompleteBlockCount, getDirectory().getIncompleteBlockCount());
+            Math.max(maxIncompleteBlockCount, getDirectory().getDamage().getIncompleteBlockCount());
       }
     }
 

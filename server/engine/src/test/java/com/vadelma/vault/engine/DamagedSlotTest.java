@@ -9,12 +9,12 @@ import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.blocks.TakenRound;
-import com.vadelma.vault.directory.damage.DamageTable;
-import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.Operation;
@@ -82,10 +82,7 @@ class DamagedSlotTest {
 
   private void returnAllSlots() {
     forger.returnAllSlots();
-    fixture.runUntil(
-        () ->
-            getDirectory().listDamagedSlots().stream()
-                .allMatch(damaged -> damaged.state() == DamagedSlot.State.RETURNED));
+    fixture.runUntil(() -> getDirectory().getDamage().countSlots(SlotState.MISSING) == 0);
   }
 
   /** Fetches all records, checks those that are served, and returns the ids of the others. */
@@ -137,14 +134,14 @@ class DamagedSlotTest {
         });
     SlotId slot = getDirectory().getSlotId(sources.getLast());
     forger.forgeSlot(slot);
-    runRoundsUntil(() -> getDirectory().getIncompleteBlockCount() == 1);
+    runRoundsUntil(() -> getDirectory().getDamage().getIncompleteBlockCount() == 1);
     return slot;
   }
 
   /** Checks that jobs repair the stored shares, so that the extent of {@code slot} is released. */
   private void checkRepairByJobs(SlotId slot) {
-    runRoundsUntil(() -> getDirectory().getDamagedSlotCount() == 0);
-    assertThat(getDirectory().getIncompleteBlockCount()).isZero();
+    runRoundsUntil(() -> getDirectory().getDamage().listExtents().size() == 0);
+    assertThat(getDirectory().getDamage().getIncompleteBlockCount()).isZero();
     assertThat(getDirectory().findArray(slot.counter())).isNull();
     fixture.restartFromCheckpoint();
     fixture.checkAllRecords();
@@ -173,7 +170,7 @@ class DamagedSlotTest {
     assertThat(listUnreadableIds()).containsExactly(7);
     fixture.restartFromCheckpoint();
     flushCache();
-    assertThat(getDirectory().getIncompleteBlockCount()).isEqualTo(1);
+    assertThat(getDirectory().getDamage().getIncompleteBlockCount()).isEqualTo(1);
 
     returnAllSlots();
     fixture.restartFromCheckpoint();
@@ -203,7 +200,7 @@ class DamagedSlotTest {
 
     returnAllSlots();
 
-    assertThat(getDirectory().getIncompleteBlockCount()).isEqualTo(1);
+    assertThat(getDirectory().getDamage().getIncompleteBlockCount()).isEqualTo(1);
     int id = unreadableIds.getFirst();
     checkBody(fixture.execute(createFetch(id)), fixture.expectedBodies.get(id));
   }
@@ -226,9 +223,10 @@ class DamagedSlotTest {
 
     List<Integer> unreadableIds = listUnreadableIds();
     assertThat(unreadableIds).hasSizeBetween(4, 12);
-    assertThat(getQuarantinedCount()).isEqualTo(4);
+    assertThat(getDirectory().getDamage().countSlots(SlotState.MISSING)).isEqualTo(4);
+    assertThat(getQuarantinedCount()).isBetween(unreadableIds.size(), 12);
     flushCache();
-    assertThat(getDirectory().getIncompleteBlockCount()).isGreaterThan(4);
+    assertThat(getDirectory().getDamage().getIncompleteBlockCount()).isGreaterThan(4);
     returnAllSlots();
 
     fixture.checkAllRecords();
@@ -246,7 +244,7 @@ class DamagedSlotTest {
     assertThat(fixture.execute(new Operation.Delete(computeTag(8), Precondition.NONE, null)))
         .isInstanceOf(Outcome.Deleted.class);
 
-    assertThat(getDirectory().getIncompleteBlockCount()).isZero();
+    assertThat(getDirectory().getDamage().getIncompleteBlockCount()).isZero();
     assertThat(fixture.execute(createFetch(8))).isInstanceOf(Outcome.NotFound.class);
     flushCache();
     fixture.checkAllRecords();
@@ -272,21 +270,29 @@ class DamagedSlotTest {
     createStoredShard(PadFormat.SEED);
     setItemsMissing(true);
     fixture.restartFromCheckpoint();
-    fixture.submit(createFetch(1));
-    fixture.scheduler.advanceTime(Duration.ofSeconds(20));
+    for (int second = 0; second < 20; second++) {
+      fixture.submit(createFetch(-1));
+      fixture.scheduler.advanceTime(Duration.ofSeconds(1));
+    }
 
-    assertThat(getDirectory().getDamagedSlotCount()).isBetween(1, DamageTable.MAX_SLOT_COUNT);
+    DamageView damage = getDirectory().getDamage();
+    assertThat(damage.countKeptExtents())
+        .isBetween(damage.getMaxKeptExtentCount() - 8, damage.getMaxKeptExtentCount());
     assertThat(fixture.execute(createFetch(1))).isInstanceOf(Outcome.Refused.class);
     setItemsMissing(false);
-    returnAllSlots();
+    runRoundsUntil(() -> getDirectory().getDamage().countSlots(SlotState.MISSING) == 0);
     fixture.scheduler.advanceTime(Duration.ofSeconds(35));
 
     fixture.checkAllRecords();
   }
 
+  /** Affects new arrays too. About a fifth of the slots are beyond reconstruction. */
   private void setItemsMissing(boolean isMissing) {
     for (var member : fixture.membership.listActiveNodes(getDirectory().getProviderOfTier(0))) {
-      fixture.providers.getNode(member.id()).setMissingItems(_ -> isMissing);
+      fixture
+          .providers
+          .getNode(member.id())
+          .setMissingItems(label -> isMissing && label.low() % 3 == 0);
     }
   }
 
@@ -303,7 +309,7 @@ class DamagedSlotTest {
     assertThat(fixture.execute(createFetch(1)))
         .isInstanceOf(Outcome.Refused.class)
         .isNotEqualTo(UNREADABLE);
-    assertThat(getDirectory().getDamagedSlotCount()).isZero();
+    assertThat(getDirectory().getDamage().listExtents()).isEmpty();
   }
 
   @ParameterizedTest
@@ -328,7 +334,7 @@ class DamagedSlotTest {
 
     assertThat(unreadableCount).isGreaterThan(20);
     fixture.checkAllRecords();
-    runRoundsUntil(() -> getDirectory().getDamagedSlotCount() == 0);
+    runRoundsUntil(() -> getDirectory().getDamage().listExtents().size() == 0);
     flushCache();
     fixture.checkAllRecords();
   }

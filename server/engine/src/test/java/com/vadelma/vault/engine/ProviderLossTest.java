@@ -1,55 +1,186 @@
 package com.vadelma.vault.engine;
 
+import static com.vadelma.vault.engine.ShardFixture.checkBody;
+import static com.vadelma.vault.engine.ShardFixture.computeTag;
 import static com.vadelma.vault.engine.ShardFixture.createFetch;
-import static com.vadelma.vault.engine.ShardFixture.createStore;
-import static com.vadelma.vault.engine.ShardFixture.generateBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings.PadFormat;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.damage.SlotState;
+import com.vadelma.vault.directory.state.DamageView;
+import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.testing.ExpectedFailure;
+import com.vadelma.vault.storage.memory.MemoryNode;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A provider has lost more slots than the damage table can list. */
+/** A provider loses all its data. Provider 0 has the closing shares, and the others have pads. */
 class ProviderLossTest {
   /** Exceeds the cache, so that the overwrites need jobs. */
   private static final int RECORD_COUNT = 2000;
 
-  @Test
-  void lostRecordsAreRefusedAndNeverAbsent() {
-    ShardFixture fixture = createShardWithEmptyProvider();
+  private static final Outcome UNREADABLE =
+      new Outcome.Refused(Outcome.RefusalCause.PAGE_UNREADABLE);
 
-    List<Outcome> outcomes =
-        fixture.executeAll(IntStream.range(0, 200).mapToObj(id -> createFetch(id)).toList());
+  private final ShardFixture fixture = new ShardFixture(PadFormat.SEED);
 
-    assertThat(outcomes).hasOnlyElementsOfType(Outcome.Refused.class);
+  private DamageView getDamage() {
+    return fixture.shard.getDirectory().getDamage();
   }
 
-  @Test
-  @ExpectedFailure(issue = "N-provider-loss-stops-shard", message = "the refused overwrites")
-  void lostRecordsCanBeOverwritten() {
-    ShardFixture fixture = createShardWithEmptyProvider();
-
-    List<Outcome> outcomes =
-        fixture.executeAll(
-            IntStream.range(0, RECORD_COUNT)
-                .mapToObj(id -> createStore(id, generateBody(id, 3000)))
-                .toList());
-
-    assertThat(outcomes.stream().filter(outcome -> !(outcome instanceof Outcome.Stored)).count())
-        .as("the refused overwrites")
-        .isZero();
+  private List<MemoryNode> listNodes(int provider) {
+    return fixture.membership.listActiveNodes(provider).stream()
+        .map(member -> fixture.providers.getNode(member.id()))
+        .toList();
   }
 
-  private static ShardFixture createShardWithEmptyProvider() {
-    var fixture = new ShardFixture(PadFormat.SEED);
+  private void loadShardAndWipeProvider(int provider) {
     fixture.storeRecords(0, RECORD_COUNT, 1);
-    for (var member : fixture.membership.listActiveNodes(1)) {
-      fixture.providers.getNode(member.id()).restart(false);
+    listNodes(provider).forEach(node -> node.restart(false));
+    fixture.restartFromCheckpoint();
+  }
+
+  /** Keeps rounds going, without a miss, until {@code condition} holds. */
+  private void runRoundsUntil(BooleanSupplier condition) {
+    for (int seconds = 0; !condition.getAsBoolean(); seconds++) {
+      assertThat(seconds).as("seconds until the condition holds").isLessThan(180);
+      fixture.submit(createFetch(-1));
+      fixture.scheduler.advanceTime(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Fetches all records, checks those that are served, and returns the ids of the others. */
+  private List<Integer> listUnreadableIds() {
+    List<Integer> ids = List.copyOf(fixture.expectedBodies.keySet());
+    List<Outcome> outcomes =
+        fixture.executeAll(ids.stream().map(ShardFixture::createFetch).toList());
+    var unreadableIds = new ArrayList<Integer>();
+    for (int index = 0; index < ids.size(); index++) {
+      if (outcomes.get(index).equals(UNREADABLE)) {
+        unreadableIds.add(ids.get(index));
+      } else {
+        checkBody(outcomes.get(index), fixture.expectedBodies.get(ids.get(index)));
+      }
+    }
+    return unreadableIds;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lostRecordsAreUnreadableUntilTheyAreOverwrittenOrDeleted(int provider) {
+    loadShardAndWipeProvider(provider);
+    assertThat(listUnreadableIds()).hasSize(RECORD_COUNT);
+    assertThat(fixture.getStatus().quarantinedPages()).isGreaterThan(RECORD_COUNT);
+
+    fixture.expectedBodies.remove(0);
+    assertThat(fixture.execute(new Operation.Delete(computeTag(0), Precondition.NONE, null)))
+        .isInstanceOf(Outcome.Deleted.class);
+    fixture.storeRecords(1, RECORD_COUNT - 1, 2);
+    assertThat(fixture.getStatus().quarantinedPages()).isZero();
+    runRoundsUntil(() -> fixture.getStatus().leader().repairBacklogExtents() == 0);
+
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+    assertThat(getDamage().countKeptExtents()).as("extents that await an operator").isPositive();
+  }
+
+  /** Without their replacement, the lost pad arrays would take most of these records with them. */
+  @Test
+  void recordsThatAreStoredAfterTheLossAreSafe() {
+    loadShardAndWipeProvider(1);
+    fixture.expectedBodies.clear();
+
+    fixture.storeRecords(RECORD_COUNT, RECORD_COUNT, 2);
+
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void allRecordsAreReadableAgainWhenTheProviderRestoresItsData(int provider) {
+    fixture.storeRecords(0, 4 * RECORD_COUNT, 1);
+    for (MemoryNode node : listNodes(provider)) {
+      node.setMissingItems(Set.copyOf(node.listItems())::contains);
     }
     fixture.restartFromCheckpoint();
-    return fixture;
+    assertThat(listUnreadableIds()).hasSize(4 * RECORD_COUNT);
+    long missingCount = getDamage().countSlots(SlotState.MISSING);
+
+    listNodes(provider).forEach(node -> node.setMissingItems(_ -> false));
+    runRoundsUntil(() -> getDamage().countSlots(SlotState.RETURNED) >= 16_384);
+    assertThat(getDamage().countSlots(SlotState.RETURNED)).isLessThan(missingCount);
+    assertThat(abandonMissingSlots()).isCompletedExceptionally();
+    fixture.restartFromCheckpoint();
+    runRoundsUntil(() -> getDamage().listExtents().isEmpty());
+
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+    assertThat(fixture.getStatus().quarantinedPages()).isZero();
+  }
+
+  private CompletableFuture<Long> abandonMissingSlots() {
+    CompletableFuture<Long> slotCount = fixture.shard.abandonMissingSlots();
+    fixture.runUntil(slotCount::isDone);
+    return slotCount;
+  }
+
+  @Test
+  void abandonedSlotsNoLongerKeepAKeyAndTheirRecordsStayUnreadable() {
+    loadShardAndWipeProvider(1);
+    listUnreadableIds();
+    fixture.storeRecords(100, RECORD_COUNT - 100, 2);
+    fixture.keyring = fixture.keyring.addGeneration(new SecureRandom());
+    fixture.scheduler.advanceTime(Duration.ofSeconds(60));
+    assertThat(fixture.getStatus().oldestKeyGeneration()).isEqualTo(1);
+
+    long missingCount = getDamage().countSlots(SlotState.MISSING);
+    assertThat(abandonMissingSlots()).isCompletedWithValue(missingCount);
+    fixture.scheduler.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(fixture.getStatus().oldestKeyGeneration()).isEqualTo(2);
+    assertThat(getDamage().listExtents()).isEmpty();
+    fixture.restartFromCheckpoint();
+    assertThat(listUnreadableIds()).hasSize(100);
+    assertThat(fixture.getStatus().quarantinedPages()).isGreaterThanOrEqualTo(100);
+  }
+
+  /** A few log cells hold hundreds of small records, which one job then evicts. */
+  @Test
+  void everyFinishIsPaddedBeyondItsReferences() {
+    var stores = new ArrayList<Operation>();
+    for (int id = 0; id < 1000; id++) {
+      stores.add(ShardFixture.createStore(id, new byte[1]));
+    }
+    fixture.executeAll(stores);
+    var log = fixture.shard.getDirectory().listWrittenLogs().getLast();
+    for (MemoryNode node : listNodes(log.extent().closingProvider())) {
+      node.setMissingItems(new HashSet<>(node.listItems())::contains);
+    }
+    var referenceCounts = new ArrayList<Integer>();
+    fixture.proposalListener =
+        command -> {
+          if (command instanceof Command.Finish finish) {
+            referenceCounts.add(finish.damage().added().size());
+            assertThat(finish.damage().added())
+                .hasSizeLessThanOrEqualTo(finish.damage().paddedCount());
+          }
+        };
+    fixture.restartFromCheckpoint();
+
+    runRoundsUntil(() -> getDamage().getIncompleteBlockCount() == stores.size());
+
+    assertThat(referenceCounts).anyMatch(count -> count > 128);
   }
 }

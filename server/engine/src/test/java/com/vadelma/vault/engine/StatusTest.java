@@ -119,7 +119,7 @@ class StatusTest {
     fixture.runUntil(() -> !getLeaderStatus().engine().refreshing());
 
     assertThat(fixture.getCount(Counter.REFRESHES)).isOne();
-    assertThat(fixture.getStatus().quarantinedPages()).isEqualTo(2);
+    assertThat(fixture.getStatus().quarantinedPages()).as("blocks that lack those dummy slots").isZero();
     assertThat(getLeaderStatus().engine().keptExtents())
         .containsExactly(new KeptExtent(arrays.getFirst().name().counter(), 1, 2));
   }

@@ -320,7 +320,7 @@ class WarmSuccessorTest {
 
     successor.swapRoles();
     fixture.submit(createFetch(-1));
-    fixture.runUntil(() -> fixture.shard.getDirectory().getIncompleteBlockCount() == 1);
+    fixture.runUntil(() -> fixture.shard.getDirectory().getDamage().getIncompleteBlockCount() == 1);
     forger.returnAllSlots();
     fixture.scheduler.advanceTime(Duration.ofSeconds(17));
 

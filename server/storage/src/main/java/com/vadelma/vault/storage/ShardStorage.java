@@ -113,6 +113,7 @@ public final class ShardStorage {
     table.refreshMembership();
     if (++tickCount % TICKS_PER_EXTENT_COUNT == 0) {
       inventory.countExtentsByNode();
+      inventory.settleLogs();
       health.invalidateSummaries();
       keys.forgetRetiredKeys();
     }

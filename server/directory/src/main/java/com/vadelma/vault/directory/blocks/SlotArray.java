@@ -83,7 +83,7 @@ public final class SlotArray {
     return firstBucket;
   }
 
-  int getBucketCount() {
+  public int getBucketCount() {
     return bucketCount;
   }
 

@@ -78,6 +78,13 @@ public final class WriteAheadLog {
         .toList();
   }
 
+  public List<RetainedLog> listWrittenLogs() {
+    return segmentByCounter.values().stream()
+        .filter(segment -> segment.cellCount > 0)
+        .map(LogSegment::toRetainedLog)
+        .toList();
+  }
+
   public @Nullable RetainedLog findRetainedLog(long counter) {
     LogSegment segment = segmentByCounter.get(counter);
     return segment != null && segment.isRetained() ? segment.toRetainedLog() : null;

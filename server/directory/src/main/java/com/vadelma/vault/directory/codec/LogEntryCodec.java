@@ -6,7 +6,6 @@ import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.commands.LoggedWrite;
-import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.records.SavedResult;
 import java.nio.BufferUnderflowException;
@@ -47,6 +46,7 @@ public final class LogEntryCodec {
   private static final int CONFIRM_BACKUP = 12;
   private static final int SET_DAMAGE = 13;
   private static final int START_REPAIR = 14;
+  private static final int ABANDON_DAMAGE = 15;
   private static final int ADVANCE_HANDOVER = 32;
   private static final int ACTIVATE_SHARD = 33;
   private static final int IMPORT_RESULT = 34;
@@ -125,12 +125,13 @@ public final class LogEntryCodec {
               MAX_NAME_BYTES * finish.names().size()
                   + computeMaxBytes(finish.layouts())
                   + DamageCodec.computeMaxBytes(finish.damage());
+          case Command.SetDamage damage -> Integer.BYTES * damage.ranks().length;
           case Command.StartRepair repair -> Long.BYTES * repair.arrayCounters().length;
           case Command.Create _,
               Command.CloseLog _,
               Command.AbortUpload _,
               Command.RetryJob _,
-              Command.SetDamage _,
+              Command.AbandonDamage _,
               Command.StartRefresh _,
               Command.ConfirmBackup _,
               Command.SplitCommand _ ->
@@ -184,9 +185,9 @@ public final class LogEntryCodec {
       }
       case Command.SetDamage damage -> {
         output.writeByte(SET_DAMAGE);
-        DamageCodec.writeSlot(output, damage.slot());
-        output.writeByte(damage.state().ordinal());
+        DamageCodec.writeSetDamage(output, damage);
       }
+      case Command.AbandonDamage _ -> output.writeByte(ABANDON_DAMAGE);
       case Command.Create create -> {
         output.writeByte(CREATE);
         output.writeNumber(create.closingProvider());
@@ -298,9 +299,8 @@ public final class LogEntryCodec {
               input.readList(input::readLayout),
               input.readFixedLong(),
               DamageCodec.readJobDamage(input));
-      case SET_DAMAGE ->
-          new Command.SetDamage(
-              DamageCodec.readSlot(input), DamagedSlot.State.values()[input.readByte()]);
+      case SET_DAMAGE -> DamageCodec.readSetDamage(input);
+      case ABANDON_DAMAGE -> new Command.AbandonDamage();
       case CREATE ->
           new Command.Create(input.readInt(), input.readInt(), input.readDouble(), input.readInt());
       case OPEN_LOG ->

@@ -4,9 +4,9 @@ import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.damage.JobDamage;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.records.SavedResult;
@@ -108,10 +108,23 @@ public sealed interface Command {
   }
 
   /**
-   * Records the state of a bad slot, whether or not it is real. A slot that is new must be {@code
-   * MISSING}, and is rejected at the limits of {@link DamageTable}.
+   * Records the state of bad slots of one extent and provider, whether or not they are real. It is
+   * rejected if the shard would then keep more extents than {@link DamageTable} allows.
+   *
+   * @param state {@code MISSING} or {@code RETURNED}
    */
-  record SetDamage(SlotId slot, DamagedSlot.State state) implements Command {}
+  record SetDamage(long counter, int provider, int[] ranks, SlotState state) implements Command {
+    /** Keeps a command far below the size of a log entry. */
+    public static final int MAX_RANK_COUNT = 32_768;
+
+    /** Records the state of one slot. */
+    public SetDamage(SlotId slot, SlotState state) {
+      this(slot.counter(), slot.provider(), new int[] {slot.rank()}, state);
+    }
+  }
+
+  /** Gives up all missing slots, and so the blocks that lack them. Only an operator causes it. */
+  record AbandonDamage() implements Command {}
 
   /**
    * Closes all log extents, and starts to replace them and every array. A running refresh starts

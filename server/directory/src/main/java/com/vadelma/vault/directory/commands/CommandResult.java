@@ -35,4 +35,7 @@ public sealed interface CommandResult {
 
   /** The result of {@link Command.Plan} and {@link Command.RetryJob}. */
   record JobPlanned(PlannedJob job) implements CommandResult {}
+
+  /** The result of {@link Command.AbandonDamage}. */
+  record DamageAbandoned(long slotCount) implements CommandResult {}
 }

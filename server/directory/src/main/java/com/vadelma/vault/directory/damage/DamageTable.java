@@ -1,31 +1,37 @@
 package com.vadelma.vault.directory.damage;
 
+import static com.vadelma.vault.directory.damage.SlotState.ABANDONED;
+import static com.vadelma.vault.directory.damage.SlotState.MISSING;
+import static com.vadelma.vault.directory.damage.SlotState.RETURNED;
+
 import com.vadelma.vault.directory.Snapshot;
-import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.tables.Streams;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The damaged slots, and the references to them.
+ * The damaged slots, as bitmaps per extent, and the references to them.
  *
  * <p>A block's references say what the XOR of its four stored shares lacks. A step that reads the
  * block takes them over, since a refill repeats that step's reads, and the block's eviction gives
- * it new ones.
+ * it new ones. A block that lacks an abandoned slot can never be repaired. It keeps one reference
+ * through all its steps, so that no later command has to carry it.
  */
 public final class DamageTable {
-  /** The most slots that are missing or have returned. */
-  public static final int MAX_SLOT_COUNT = 4096;
+  /** The most kept extents of the largest shard, whose other arrays need the remaining handles. */
+  public static final int MAX_EXTENT_COUNT = 2048;
 
-  /** The most arrays and log extents that have such slots. */
-  public static final int MAX_EXTENT_COUNT = 64;
+  private static final int MIN_EXTENT_COUNT = 64;
+
+  /** A provider has up to three current arrays per closing partition, and fewer retired ones. */
+  private static final int EXTENTS_PER_PARTITION = 6;
 
   /**
    * The eviction periods for which a returned slot is kept, whether or not it is real. A closing
@@ -33,199 +39,270 @@ public final class DamageTable {
    */
   private static final int RETURNED_PERIOD_COUNT = 14;
 
-  private final TreeMap<SlotId, Entry> entryBySlot = new TreeMap<>();
-  private final Map<Long, Integer> keptCountByCounter = new HashMap<>();
-  private final Int2ObjectRBTreeMap<List<MissingSlotReference>> referencesByBlock =
-      new Int2ObjectRBTreeMap<>();
-  private final TreeMap<Long, List<MissingSlotReference>> referencesByStep = new TreeMap<>();
-  private int keptSlotCount;
+  private static final List<MissingSlotReference> LOST_BLOCK_REFERENCES =
+      List.of(new MissingSlotReference(new SlotId(-1, 0, 0), 0));
 
-  /** A slot's state, the step count when it began, and whether a refresh has started since. */
-  private record Entry(DamagedSlot.State state, long step, boolean hasRefreshStarted) {}
+  /** By counter times the provider count, plus the provider. */
+  private final TreeMap<Long, ExtentDamage> damageByKey = new TreeMap<>();
 
-  public boolean containsSlot(SlotId slot) {
-    return entryBySlot.containsKey(slot);
+  private final ReferenceTable blockReferences = new ReferenceTable();
+  private final ReferenceTable stepReferences = new ReferenceTable();
+
+  /** No earlier step has a reference. */
+  private long firstStep;
+
+  // Pinned blocks can lack abandoned slots of released extents until the window passes that step.
+  private long abandonmentStep;
+  private long maxAbandonedBlockCount;
+
+  /** Returns the most kept extents, which is enough for the total loss of one provider. */
+  public static int computeMaxExtentCount(int closingPartitionCount) {
+    return Math.min(
+        MAX_EXTENT_COUNT, MIN_EXTENT_COUNT + EXTENTS_PER_PARTITION * closingPartitionCount);
+  }
+
+  private static long computeKey(long counter, int provider) {
+    return counter * Addresses.PROVIDER_COUNT + provider;
+  }
+
+  private @Nullable ExtentDamage findDamage(SlotId slot) {
+    return damageByKey.get(computeKey(slot.counter(), slot.provider()));
+  }
+
+  private Collection<ExtentDamage> listParts(long counter) {
+    return damageByKey.subMap(computeKey(counter, 0), computeKey(counter + 1, 0)).values();
+  }
+
+  public @Nullable SlotState findState(SlotId slot) {
+    ExtentDamage damage = findDamage(slot);
+    return damage == null ? null : damage.findState(slot.rank());
   }
 
   /** Returns whether the extent with {@code counter} must not be released. */
   public boolean isKept(long counter) {
-    return keptCountByCounter.containsKey(counter);
+    return !damageByKey.isEmpty() && listParts(counter).stream().anyMatch(ExtentDamage::isKept);
   }
 
-  public int getSlotCount() {
-    return entryBySlot.size();
-  }
-
-  public int getIncompleteBlockCount() {
-    return referencesByBlock.size();
-  }
-
-  public List<DamagedSlot> listSlots() {
-    return entryBySlot.entrySet().stream()
-        .map(entry -> new DamagedSlot(entry.getKey(), entry.getValue().state()))
-        .toList();
-  }
-
-  public List<MissingSlotReference> listBlockReferences(int block) {
-    return referencesByBlock.getOrDefault(block, List.of());
-  }
-
-  public List<MissingSlotReference> listStepReferences(long step) {
-    return referencesByStep.isEmpty() ? List.of() : referencesByStep.getOrDefault(step, List.of());
-  }
-
-  /** Returns false if the transition is illegal, or a new slot would exceed a limit. */
-  public boolean setState(SlotId slot, DamagedSlot.State state, long stepCount) {
-    Entry entry = entryBySlot.get(slot);
-    if (entry == null) {
-      if (state != DamagedSlot.State.MISSING
-          || keptSlotCount == MAX_SLOT_COUNT
-          || (!isKept(slot.counter()) && keptCountByCounter.size() == MAX_EXTENT_COUNT)) {
-        return false;
-      }
-    } else if (entry.state() == state || entry.state() == DamagedSlot.State.ABANDONED) {
-      // A read may fail again for an abandoned slot, and must then continue with zeros.
-      return entry.state() == state || state == DamagedSlot.State.MISSING;
-    } else {
-      removeEntry(slot);
+  /** Like {@link #isKept}, for an extent that nothing else needs any longer. */
+  public boolean keepSupersededExtent(long counter) {
+    if (!isKept(counter)) {
+      return false;
     }
-    addEntry(slot, new Entry(state, stepCount, false));
+    listParts(counter).forEach(damage -> damage.isSuperseded = true);
     return true;
   }
 
-  private void addEntry(SlotId slot, Entry entry) {
-    entryBySlot.put(slot, entry);
-    if (entry.state() != DamagedSlot.State.ABANDONED) {
-      keptSlotCount++;
-      keptCountByCounter.merge(slot.counter(), 1, Integer::sum);
+  /** Returns whether only its damage keeps the extent with {@code counter}. */
+  public boolean isSuperseded(long counter) {
+    return !damageByKey.isEmpty()
+        && listParts(counter).stream().anyMatch(damage -> damage.isSuperseded);
+  }
+
+  public int countKeptExtents() {
+    return (int)
+        damageByKey.values().stream()
+            .filter(ExtentDamage::isKept)
+            .mapToLong(damage -> damage.counter)
+            .distinct()
+            .count();
+  }
+
+  public long countSlots(SlotState state) {
+    return damageByKey.values().stream().mapToLong(damage -> damage.getCount(state)).sum();
+  }
+
+  public List<DamagedExtent> listExtents() {
+    return damageByKey.values().stream().map(ExtentDamage::summarizeDamage).toList();
+  }
+
+  public BitSet copyRanks(long counter, int provider, SlotState state) {
+    ExtentDamage damage = damageByKey.get(computeKey(counter, provider));
+    return damage == null ? new BitSet() : (BitSet) damage.getRanks(state).clone();
+  }
+
+  /** Returns a bound on the references to returned slots that ignores which slots are real. */
+  public long computeMaxReturnedReferenceCount() {
+    return sumMaxBlockCounts(RETURNED);
+  }
+
+  /** Like {@link #computeMaxReturnedReferenceCount}, for all references of pinned blocks. */
+  public long computeMaxPinnedReferenceCount() {
+    return sumMaxBlockCounts(MISSING)
+        + sumMaxBlockCounts(RETURNED)
+        + sumMaxBlockCounts(ABANDONED)
+        + maxAbandonedBlockCount;
+  }
+
+  private long sumMaxBlockCounts(SlotState state) {
+    return damageByKey.values().stream()
+        .mapToLong(damage -> damage.computeMaxBlockCount(state))
+        .sum();
+  }
+
+  public int getIncompleteBlockCount() {
+    return blockReferences.getOwnerCount();
+  }
+
+  /** Returns 0 exactly if each slot that a stored block lacks has returned. */
+  public long countUnreadableBlocks() {
+    long returnedCount = 0;
+    for (ExtentDamage damage : damageByKey.values()) {
+      returnedCount += damage.countReturnedBlockReferences();
+    }
+    return Math.min(getIncompleteBlockCount(), blockReferences.getReferenceCount() - returnedCount);
+  }
+
+  public List<MissingSlotReference> listBlockReferences(int block) {
+    return blockReferences.listReferences(block);
+  }
+
+  public List<MissingSlotReference> listStepReferences(long step) {
+    return stepReferences.listReferences(step);
+  }
+
+  /**
+   * Marks {@code ranks} as missing. A read may fail again for an abandoned slot, which stays so.
+   */
+  public void addMissingSlots(long counter, int provider, boolean isLog, int[] ranks) {
+    ExtentDamage damage =
+        damageByKey.computeIfAbsent(
+            computeKey(counter, provider), _ -> new ExtentDamage(counter, provider, isLog));
+    for (int rank : ranks) {
+      if (damage.findState(rank) != ABANDONED) {
+        damage.setState(rank, MISSING);
+      }
     }
   }
 
-  /** Removes a slot that is not abandoned. */
-  private void removeEntry(SlotId slot) {
-    entryBySlot.remove(slot);
-    keptSlotCount--;
-    keptCountByCounter.computeIfPresent(
-        slot.counter(), (_, count) -> count == 1 ? null : count - 1);
+  /** Marks those of {@code ranks} that are missing as returned; returns whether there were any. */
+  public boolean returnSlots(long counter, int provider, int[] ranks, long stepCount) {
+    ExtentDamage damage = damageByKey.get(computeKey(counter, provider));
+    boolean hasReturned = false;
+    for (int rank : ranks) {
+      if (damage != null && damage.findState(rank) == MISSING) {
+        damage.setState(rank, RETURNED);
+        damage.returnStep = stepCount;
+        damage.hasRefreshStarted = false;
+        hasReturned = true;
+      }
+    }
+    return hasReturned;
+  }
+
+  public void abandonMissingSlots(long stepCount) {
+    maxAbandonedBlockCount += sumMaxBlockCounts(MISSING);
+    abandonmentStep = stepCount;
+    damageByKey.values().forEach(ExtentDamage::abandonMissingSlots);
   }
 
   /** Removes the abandoned slots of a released extent. References to them remain. */
   public void removeExtent(long counter) {
-    entryBySlot.subMap(new SlotId(counter, 0, 0), new SlotId(counter + 1, 0, 0)).clear();
+    listParts(counter).clear();
+  }
+
+  private boolean isLost(MissingSlotReference reference) {
+    SlotState state = findState(reference.slot());
+    return state == null || state == ABANDONED;
   }
 
   public void addReference(int block, MissingSlotReference reference) {
-    referencesByBlock.put(
-        block, Stream.concat(listBlockReferences(block).stream(), Stream.of(reference)).toList());
+    List<MissingSlotReference> references =
+        Stream.concat(listBlockReferences(block).stream(), Stream.of(reference)).toList();
+    setBlockReferences(
+        block, references.stream().anyMatch(this::isLost) ? LOST_BLOCK_REFERENCES : references);
   }
 
   public void removeReference(int block, MissingSlotReference reference) {
-    List<MissingSlotReference> remaining =
-        listBlockReferences(block).stream().filter(other -> !other.equals(reference)).toList();
-    if (remaining.isEmpty()) {
-      referencesByBlock.remove(block);
-    } else {
-      referencesByBlock.put(block, remaining);
-    }
+    setBlockReferences(
+        block,
+        listBlockReferences(block).stream().filter(other -> !other.equals(reference)).toList());
   }
 
   public void removeBlock(int block) {
-    referencesByBlock.remove(block);
+    if (!listBlockReferences(block).isEmpty()) {
+      setBlockReferences(block, List.of());
+    }
   }
 
   public void moveReferencesToStep(int block, long step) {
-    List<MissingSlotReference> references = referencesByBlock.remove(block);
-    if (references != null) {
-      referencesByStep.put(step, references);
+    List<MissingSlotReference> references = listBlockReferences(block);
+    if (references.isEmpty()) {
+      return;
+    }
+    if (references.stream().anyMatch(this::isLost)) {
+      setBlockReferences(block, LOST_BLOCK_REFERENCES);
+    } else {
+      setBlockReferences(block, List.of());
+      setStepReferences(step, references);
+    }
+  }
+
+  private void setBlockReferences(int block, List<MissingSlotReference> references) {
+    listBlockReferences(block).forEach(previous -> countReference(previous, true, -1));
+    references.forEach(reference -> countReference(reference, true, 1));
+    blockReferences.setReferences(block, references);
+  }
+
+  private void setStepReferences(long step, List<MissingSlotReference> references) {
+    listStepReferences(step).forEach(previous -> countReference(previous, false, -1));
+    references.forEach(reference -> countReference(reference, false, 1));
+    stepReferences.setReferences(step, references);
+  }
+
+  private void countReference(MissingSlotReference reference, boolean isOfBlock, int difference) {
+    ExtentDamage damage = findDamage(reference.slot());
+    if (damage != null) {
+      damage.countReference(reference.slot().rank(), isOfBlock, difference);
     }
   }
 
   public void startRefresh() {
-    entryBySlot.replaceAll((_, entry) -> new Entry(entry.state(), entry.step(), true));
+    damageByKey.values().forEach(damage -> damage.hasRefreshStarted = true);
   }
 
   /** Drops the references of steps before the window, and the slots that are no longer needed. */
   public void dropReturnedSlots(long windowStart, long evictionPeriod, boolean isRefreshing) {
-    referencesByStep.headMap(windowStart).clear();
-    var expiredSlots = new TreeSet<SlotId>();
-    entryBySlot.forEach(
-        (slot, entry) -> {
-          if (entry.state() == DamagedSlot.State.RETURNED
-              && (windowStart > entry.step() + RETURNED_PERIOD_COUNT * evictionPeriod
-                  || (entry.hasRefreshStarted() && !isRefreshing))) {
-            expiredSlots.add(slot);
-          }
-        });
-    if (!expiredSlots.isEmpty()) {
-      Stream.concat(referencesByBlock.values().stream(), referencesByStep.values().stream())
-          .flatMap(List::stream)
-          .forEach(reference -> expiredSlots.remove(reference.slot()));
-      expiredSlots.forEach(this::removeEntry);
+    for (; firstStep < windowStart && stepReferences.getOwnerCount() > 0; firstStep++) {
+      if (!listStepReferences(firstStep).isEmpty()) {
+        setStepReferences(firstStep, List.of());
+      }
     }
+    firstStep = windowStart;
+    if (windowStart > abandonmentStep) {
+      maxAbandonedBlockCount = 0;
+    }
+    for (ExtentDamage damage : damageByKey.values()) {
+      if (windowStart > damage.returnStep + RETURNED_PERIOD_COUNT * evictionPeriod
+          || (damage.hasRefreshStarted && !isRefreshing)) {
+        damage.dropUnreferencedReturnedSlots();
+      }
+    }
+    damageByKey.values().removeIf(damage -> !damage.isKept() && damage.getCount(ABANDONED) == 0);
   }
 
   public Snapshot createSnapshot() {
-    var entries = new TreeMap<>(entryBySlot);
-    var blocks = new TreeMap<>(referencesByBlock);
-    var steps = new TreeMap<>(referencesByStep);
-    return output -> {
-      output.writeInt(entries.size());
-      for (Map.Entry<SlotId, Entry> entry : entries.entrySet()) {
-        writeSlot(output, entry.getKey());
-        output.writeByte(entry.getValue().state().ordinal());
-        output.writeLong(entry.getValue().step());
-        output.writeBoolean(entry.getValue().hasRefreshStarted());
-      }
-      writeReferences(output, blocks);
-      writeReferences(output, steps);
-    };
-  }
-
-  private static void writeReferences(
-      DataOutputStream output, Map<? extends Number, List<MissingSlotReference>> referencesByOwner)
-      throws IOException {
-    output.writeInt(referencesByOwner.size());
-    for (var entry : referencesByOwner.entrySet()) {
-      output.writeLong(entry.getKey().longValue());
-      output.writeInt(entry.getValue().size());
-      for (MissingSlotReference reference : entry.getValue()) {
-        writeSlot(output, reference.slot());
-        output.writeInt(reference.shareOffset());
-      }
-    }
-  }
-
-  private static void writeSlot(DataOutputStream output, SlotId slot) throws IOException {
-    output.writeLong(slot.counter());
-    output.writeByte(slot.provider());
-    output.writeInt(slot.rank());
+    long[] header = {firstStep, abandonmentStep, maxAbandonedBlockCount};
+    return Streams.concatenate(
+        List.of(
+            output -> Streams.writeLongs(output, header),
+            Streams.createListSnapshot(
+                damageByKey.values().stream().map(ExtentDamage::createSnapshot).toList()),
+            blockReferences.createSnapshot(),
+            stepReferences.createSnapshot()));
   }
 
   public void readSnapshot(DataInputStream input) throws IOException {
+    long[] header = Streams.readLongs(input);
+    firstStep = header[0];
+    abandonmentStep = header[1];
+    maxAbandonedBlockCount = header[2];
     for (int count = input.readInt(); count > 0; count--) {
-      addEntry(
-          readSlot(input),
-          new Entry(
-              DamagedSlot.State.values()[input.readByte()], input.readLong(), input.readBoolean()));
+      ExtentDamage damage = ExtentDamage.readFrom(input);
+      damageByKey.put(computeKey(damage.counter, damage.provider), damage);
     }
-    for (int count = input.readInt(); count > 0; count--) {
-      referencesByBlock.put((int) input.readLong(), readReferences(input));
-    }
-    for (int count = input.readInt(); count > 0; count--) {
-      referencesByStep.put(input.readLong(), readReferences(input));
-    }
-  }
-
-  private static List<MissingSlotReference> readReferences(DataInputStream input)
-      throws IOException {
-    var references = new ArrayList<MissingSlotReference>();
-    for (int count = input.readInt(); count > 0; count--) {
-      references.add(new MissingSlotReference(readSlot(input), input.readInt()));
-    }
-    return List.copyOf(references);
-  }
-
-  private static SlotId readSlot(DataInputStream input) throws IOException {
-    return new SlotId(input.readLong(), input.readByte(), input.readInt());
+    blockReferences.readSnapshot(input);
+    blockReferences.forEachReference(reference -> countReference(reference, true, 1));
+    stepReferences.readSnapshot(input);
+    stepReferences.forEachReference(reference -> countReference(reference, false, 1));
   }
 }

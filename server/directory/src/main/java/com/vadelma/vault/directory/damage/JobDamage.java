@@ -5,16 +5,25 @@ import java.util.List;
 /**
  * How a job has changed what its blocks lack. An element whose rank has lost its block is ignored.
  *
- * @param damagedSlotCount the shard's damaged slots. The encoding is padded to that many elements,
- *     since its size would otherwise show which of them are live.
- * @param added each source for which the job used zeros, and what each evicted block lacked
+ * @param zeroedRanks empty if every input slot was read. Otherwise, for each output, a bitmap with
+ *     a bit for each of its slots, which is set if the job carried zeros for that rank's source.
+ * @param paddedCount the encoding is padded to this many references, since its size would otherwise
+ *     show which damaged slots are live
+ * @param added what each evicted block lacked
  * @param removed each carried reference whose correction the job XORed into the closing share
  */
 public record JobDamage(
-    int damagedSlotCount, List<RankReference> added, List<RankReference> removed) {
-  public static final JobDamage EMPTY = new JobDamage(0, List.of(), List.of());
+    List<long[]> zeroedRanks,
+    int paddedCount,
+    List<RankReference> added,
+    List<RankReference> removed) {
+  public static final JobDamage EMPTY = new JobDamage(List.of(), 0, List.of(), List.of());
+
+  /** Keeps a finish below 1 MiB. */
+  public static final int MAX_PADDED_COUNT = 16_384;
 
   public JobDamage {
+    zeroedRanks = List.copyOf(zeroedRanks);
     added = List.copyOf(added);
     removed = List.copyOf(removed);
   }

@@ -1,7 +1,7 @@
 package com.vadelma.vault.directory.extents;
 
 /**
- * A closed log extent that a new leader may have to read.
+ * A log extent with batches, which a new leader may have to read.
  *
  * @param startOffset the offset of its first cell in the whole log, in bytes
  * @param batchCellCounts the length of each batch, in order

@@ -15,6 +15,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -38,6 +39,13 @@ public final class JobSchedule {
 
   private final RefreshCursor refresh;
   private final List<Job> jobs = new ArrayList<>();
+
+  /**
+   * The handles of the newest pad arrays that have a missing slot. Their dummy slots may be lost
+   * too, so each is replaced before another pad is bound. Binding elsewhere would bias the buckets.
+   */
+  private final BitSet damagedPadHandles = new BitSet();
+
   private long nextJobId;
   private boolean isCreated;
   private int refreshJobCount;
@@ -62,7 +70,35 @@ public final class JobSchedule {
   }
 
   public boolean isRefreshing() {
-    return !refresh.isAtEnd() || refreshJobCount > 0;
+    return hasUnplannedRefreshJobs() || refreshJobCount > 0;
+  }
+
+  public boolean hasUnplannedRefreshJobs() {
+    return !refresh.isAtEnd();
+  }
+
+  public int countClosingPartitions() {
+    return schedules.getFirst().listPartitions().size();
+  }
+
+  /** Has the array with {@code counter} replaced at once, if new pads would be bound in it. */
+  public void markDamagedArray(int provider, long counter) {
+    if (provider == format.closingProvider() || !isCreated) {
+      return;
+    }
+    for (Partition partition : schedules.get(format.getShareIndex(provider)).listPartitions()) {
+      SlotArray array = arrays.getArray(partition.newestHandle);
+      if (array.isFinished() && array.getStoredArray().name().counter() == counter) {
+        damagedPadHandles.set(partition.newestHandle);
+      }
+    }
+  }
+
+  /** Returns whether a damaged pad array is due for a job, which counts as one of the refresh. */
+  public boolean isReplacementJobDue() {
+    return !damagedPadHandles.isEmpty()
+        && refreshJobCount == 0
+        && arrays.getFreeHandleCount() >= MAX_OUTPUT_COUNT;
   }
 
   public long getClock(int provider) {
@@ -80,6 +116,7 @@ public final class JobSchedule {
     ProviderSchedule schedule = schedules.get(format.getShareIndex(provider));
     return isCreated
         && getClock(provider) >= schedule.getNextDueClock()
+        && (provider != format.closingProvider() || damagedPadHandles.isEmpty())
         && canPlanJob(schedule.getNextPartition());
   }
 
@@ -188,17 +225,30 @@ public final class JobSchedule {
 
   /** Plans the next job of the refresh, which must be due. It changes no due time. */
   public PlannedJob planRefreshJob(PlanParameters parameters) {
-    Partition source = refresh.getPartition();
-    var scope =
-        new JobScope(
-            refresh.getShareIndex(),
-            refresh.getLevel(),
-            source,
-            List.of(source),
-            getClock(format.getProvider(refresh.getShareIndex())),
-            Long.MAX_VALUE);
-    refresh.advanceCursor();
+    JobScope scope;
+    if (damagedPadHandles.isEmpty()) {
+      scope = createExtraScope(refresh.getShareIndex(), refresh.getLevel(), refresh.getPartition());
+      refresh.advanceCursor();
+    } else {
+      SlotArray array = arrays.getArray(damagedPadHandles.nextSetBit(0));
+      int shareIndex = Addresses.getShareIndex(array.getTier());
+      scope =
+          createExtraScope(
+              shareIndex,
+              Addresses.TOP_LEVEL,
+              schedules.get(shareIndex).getPartition(array.getFirstBucket()));
+    }
     return planJob(scope, true, parameters);
+  }
+
+  private JobScope createExtraScope(int shareIndex, int level, Partition source) {
+    return new JobScope(
+        shareIndex,
+        level,
+        source,
+        List.of(source),
+        getClock(format.getProvider(shareIndex)),
+        Long.MAX_VALUE);
   }
 
   private PlannedJob planJob(JobScope scope, boolean isRefresh, PlanParameters parameters) {
@@ -211,6 +261,7 @@ public final class JobSchedule {
       SlotArray input = arrays.findCurrentArray(tier, scope.source().firstBucket);
       if (input != null) {
         planner.carryInput(input);
+        damagedPadHandles.clear(input.getHandle());
       }
     }
     planner.evictStash(scope.source());
@@ -312,9 +363,11 @@ public final class JobSchedule {
 
   public Snapshot createSnapshot() {
     long[] header = {nextJobId, isCreated ? 1 : 0};
+    long[] damagedHandles = damagedPadHandles.toLongArray();
     return Streams.concatenate(
         List.of(
             output -> Streams.writeLongs(output, header),
+            output -> Streams.writeLongs(output, damagedHandles),
             Streams.concatenate(schedules.stream().map(ProviderSchedule::createSnapshot).toList()),
             refresh.createSnapshot(),
             Streams.createListSnapshot(jobs.stream().<Snapshot>map(job -> job::writeTo).toList())));
@@ -325,6 +378,7 @@ public final class JobSchedule {
     long[] header = Streams.readLongs(input);
     nextJobId = header[0];
     isCreated = header[1] != 0;
+    damagedPadHandles.or(BitSet.valueOf(Streams.readLongs(input)));
     for (ProviderSchedule schedule : schedules) {
       schedule.readSnapshot(input);
     }

@@ -87,7 +87,7 @@ public final class PublicSizes {
    * Returns the size of an array for {@code bucketCount} buckets, if all buckets together have at
    * most {@code useCount} blocks and reads.
    */
-  static int computeSlotCount(int bucketCount, long useCount) {
+  public static int computeSlotCount(int bucketCount, long useCount) {
     double mean = (double) bucketCount / Addresses.BUCKET_COUNT * useCount;
     double bound = mean + Math.sqrt(2 * TAIL_EXPONENT * mean) + 2 * TAIL_EXPONENT / 3 + 1;
     return roundUpToStripes((int) Math.min(Addresses.MAX_SLOT_COUNT, bound));

@@ -3,28 +3,65 @@ package com.vadelma.vault.directory.state;
 import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.blocks.SlotArray;
 import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.damage.DamageTable;
 import com.vadelma.vault.directory.damage.JobDamage;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.RankReference;
+import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.directory.schedule.PublicSizes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Applies {@link Command.SetDamage}, and the damage that a job reports. */
 final class DamageApplier {
+  /** The mean for which a finish is padded. A logged block can span two cells. */
+  private static final long REFERENCES_PER_BLOCK = 2;
+
   private DamageApplier() {}
 
   static boolean applySetDamage(Tables tables, Command.SetDamage command) {
-    if (!tables.isStored(command.slot())
-        || !tables.damage.setState(command.slot(), command.state(), tables.window.getStepCount())) {
+    long counter = command.counter();
+    int provider = command.provider();
+    int[] ranks = command.ranks();
+    IntSummaryStatistics range = Arrays.stream(ranks).summaryStatistics();
+    if (ranks.length == 0
+        || !tables.isStored(new SlotId(counter, provider, range.getMin()))
+        || !tables.isStored(new SlotId(counter, provider, range.getMax()))) {
       return false;
     }
-    if (!tables.damage.isKept(command.slot().counter())) {
-      tables.releaseExtents();
+    if (command.state() == SlotState.RETURNED) {
+      return tables.damage.returnSlots(counter, provider, ranks, tables.window.getStepCount());
     }
+    if (command.state() != SlotState.MISSING) {
+      return false;
+    }
+    if (!tables.damage.isKept(counter)) {
+      if (tables.damage.countKeptExtents() >= getMaxKeptExtentCount(tables)) {
+        return false;
+      }
+      tables.jobs.markDamagedArray(provider, counter);
+    }
+    tables.damage.addMissingSlots(
+        counter, provider, tables.arrays.findStoredArray(counter) == null, ranks);
     return true;
+  }
+
+  static int getMaxKeptExtentCount(Tables tables) {
+    return DamageTable.computeMaxExtentCount(tables.jobs.countClosingPartitions());
+  }
+
+  static CommandResult applyAbandonDamage(Tables tables) {
+    long slotCount = tables.damage.countSlots(SlotState.MISSING);
+    tables.damage.abandonMissingSlots(tables.window.getStepCount());
+    tables.releaseExtents();
+    return new CommandResult.DamageAbandoned(slotCount);
   }
 
   /**
@@ -32,11 +69,32 @@ final class DamageApplier {
    * return. A slot of a released extent was abandoned.
    */
   static boolean isValid(Tables tables, PlannedJob job, JobDamage damage) {
-    return Stream.concat(damage.added().stream(), damage.removed().stream())
+    return (damage.zeroedRanks().isEmpty() || damage.zeroedRanks().size() == job.outputs().size())
+        && Stream.concat(damage.added().stream(), damage.removed().stream())
             .allMatch(reference -> hasRank(job, reference))
-        && damage.added().stream()
+        && streamAddedReferences(tables, job, damage)
             .map(added -> added.reference().slot())
-            .allMatch(slot -> tables.damage.containsSlot(slot) || !tables.isStored(slot));
+            .allMatch(slot -> tables.damage.findState(slot) != null || !tables.isStored(slot));
+  }
+
+  private static Stream<RankReference> streamAddedReferences(
+      Tables tables, PlannedJob job, JobDamage damage) {
+    Stream<RankReference> references = damage.added().stream();
+    for (int index = 0; index < damage.zeroedRanks().size(); index++) {
+      int outputIndex = index;
+      int[] sources = job.outputs().get(index).sources();
+      references =
+          Stream.concat(
+              references,
+              BitSet.valueOf(damage.zeroedRanks().get(index)).get(0, sources.length).stream()
+                  .mapToObj(
+                      rank ->
+                          new RankReference(
+                              outputIndex,
+                              rank,
+                              new MissingSlotReference(tables.getSlotId(sources[rank]), 0))));
+    }
+    return references;
   }
 
   private static boolean hasRank(PlannedJob job, RankReference reference) {
@@ -49,8 +107,9 @@ final class DamageApplier {
   }
 
   /** Changes the references of the blocks in {@code outputs}, which have just been installed. */
-  static void updateReferences(Tables tables, List<SlotArray> outputs, JobDamage damage) {
-    if (damage.added().isEmpty() && damage.removed().isEmpty()) {
+  static void updateReferences(
+      Tables tables, PlannedJob job, List<SlotArray> outputs, JobDamage damage) {
+    if (damage.zeroedRanks().isEmpty() && damage.added().isEmpty() && damage.removed().isEmpty()) {
       return;
     }
     List<BitSet> liveRanks = outputs.stream().map(SlotArray::computeLiveRanks).toList();
@@ -60,7 +119,7 @@ final class DamageApplier {
         tables.damage.removeReference(block, removed.reference());
       }
     }
-    for (RankReference added : damage.added()) {
+    for (RankReference added : streamAddedReferences(tables, job, damage).toList()) {
       if (liveRanks.get(added.outputIndex()).get(added.rank())) {
         int block = outputs.get(added.outputIndex()).getOwner(added.rank());
         tables.damage.addReference(block, added.reference());
@@ -89,5 +148,27 @@ final class DamageApplier {
       }
     }
     return references;
+  }
+
+  /** Returns a bound on the references of a job's finish that follows from public counts. */
+  static int computePaddedCount(Tables tables, long jobId) {
+    PlannedJob job = tables.jobs.findJob(jobId);
+    long maxPinnedCount = tables.damage.computeMaxPinnedReferenceCount();
+    if (job == null || job.tier() > Addresses.TOP_LEVEL || maxPinnedCount == 0) {
+      return 0;
+    }
+    long evictedCount =
+        Math.min(
+            maxPinnedCount, REFERENCES_PER_BLOCK * (job.planStep() - tables.window.getStart()));
+    long correctedCount =
+        Math.min(
+            tables.damage.computeMaxReturnedReferenceCount(),
+            REFERENCES_PER_BLOCK * tables.sizes.getBlockCount());
+    // Blocks have independent buckets, so the bound on an array's blocks holds for references too.
+    int bucketCount =
+        tables.jobs.listOutputArrays(jobId).stream().mapToInt(SlotArray::getBucketCount).sum();
+    return Math.min(
+        JobDamage.MAX_PADDED_COUNT,
+        PublicSizes.computeSlotCount(bucketCount, evictedCount + correctedCount));
   }
 }

@@ -13,7 +13,8 @@ final class JobApplier {
   private JobApplier() {}
 
   static boolean isRefreshJobDue(Tables tables) {
-    return tables.jobs.isRefreshJobDue() && !tables.log.hasDirtyBlockBeforeRefresh();
+    return tables.jobs.isReplacementJobDue()
+        || (tables.jobs.isRefreshJobDue() && !tables.log.hasDirtyBlockBeforeRefresh());
   }
 
   static boolean applyStartRefresh(Tables tables) {
@@ -28,7 +29,7 @@ final class JobApplier {
   }
 
   static boolean applyStartRepair(Tables tables, long[] arrayCounters) {
-    if (tables.jobs.isRefreshing()) {
+    if (!tables.jobs.isCreated() || tables.jobs.hasUnplannedRefreshJobs()) {
       return false;
     }
     tables.jobs.startRepair(arrayCounters);
@@ -89,7 +90,7 @@ final class JobApplier {
     }
     List<SlotArray> outputs = tables.jobs.listOutputArrays(job.id());
     long windowStart = tables.jobs.finishOldestJob(finish.layouts());
-    DamageApplier.updateReferences(tables, outputs, finish.damage());
+    DamageApplier.updateReferences(tables, job, outputs, finish.damage());
     tables.damage.dropReturnedSlots(
         windowStart, tables.sizes.getEvictionPeriod(), tables.jobs.isRefreshing());
     tables.window.advanceStart(windowStart, tables.listener::onBlockUnpinned);

@@ -14,9 +14,6 @@ import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.commands.LogEntry;
-import com.vadelma.vault.directory.damage.DamagedSlot;
-import com.vadelma.vault.directory.damage.MissingSlotReference;
-import com.vadelma.vault.directory.damage.RankReference;
 import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.LogExtent;
@@ -212,6 +209,7 @@ public final class ShardDirectory {
       case Command.CloseLog(ExtentName extent) -> toResult(applyCloseLog(extent));
       case Command.AbortUpload(long version) -> toResult(createWriteApplier().abortUpload(version));
       case Command.SetDamage damage -> toResult(DamageApplier.applySetDamage(tables, damage));
+      case Command.AbandonDamage _ -> DamageApplier.applyAbandonDamage(tables);
       case Command.StartRefresh _ -> toResult(JobApplier.applyStartRefresh(tables));
       case Command.StartRepair(long[] arrayCounters) ->
           toResult(JobApplier.applyStartRepair(tables, arrayCounters));
@@ -470,6 +468,11 @@ public final class ShardDirectory {
     return tables.window.listRounds();
   }
 
+  /** Returns the log extents that have batches, including the open one. */
+  public List<RetainedLog> listWrittenLogs() {
+    return tables.log.listWrittenLogs();
+  }
+
   /** Returns the closed log extents that have batches, oldest first. */
   public List<RetainedLog> listRetainedLogs() {
     return tables.log.listRetainedLogs();
@@ -541,7 +544,7 @@ public final class ShardDirectory {
 
   /** Returns the identity of a slot of a current or retired array. */
   public SlotId getSlotId(int address) {
-    return SlotId.forArray(getArray(Addresses.getHandle(address)), Addresses.getRank(address));
+    return tables.getSlotId(address);
   }
 
   /** Returns the current or retired array whose name has {@code counter}. */
@@ -554,29 +557,9 @@ public final class ShardDirectory {
     return tables.log.findRetainedLog(counter);
   }
 
-  /** Returns the damaged slots in ascending order, without regard to which are real. */
-  public List<DamagedSlot> listDamagedSlots() {
-    return tables.damage.listSlots();
-  }
-
-  /** Returns the length of {@link #listDamagedSlots}. */
-  public int getDamagedSlotCount() {
-    return tables.damage.getSlotCount();
-  }
-
-  /** Returns the blocks whose four stored shares lack a slot. Providers must not learn this. */
-  public int getIncompleteBlockCount() {
-    return tables.damage.getIncompleteBlockCount();
-  }
-
-  /** Returns what the XOR of the real slots of {@code step}, a step of the window, lacks. */
-  public List<MissingSlotReference> listStepReferences(long step) {
-    return tables.damage.listStepReferences(step);
-  }
-
-  /** Returns what the blocks lack whose closing shares an unfinished job carries. */
-  public List<RankReference> listCarriedReferences(long jobId) {
-    return DamageApplier.listCarriedReferences(tables, jobId);
+  /** Returns a view of the present state, which a checkpoint or a creation can replace. */
+  public DamageView getDamage() {
+    return new DamageView(tables);
   }
 
   Tables getTables() {

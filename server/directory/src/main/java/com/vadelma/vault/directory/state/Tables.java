@@ -55,14 +55,14 @@ final class Tables {
   void releaseExtents() {
     arrays.releaseArrays(
         window.getStart(),
-        name -> damage.isKept(name.counter()),
+        name -> damage.keepSupersededExtent(name.counter()),
         array -> {
           releaseName(array.name());
           listener.onArrayReleased(array);
         });
     log.releaseExtents(
         window.getRetainedOffset(log.getMinRetainedOffset()),
-        name -> damage.isKept(name.counter()),
+        name -> damage.keepSupersededExtent(name.counter()),
         extent -> {
           releaseName(extent.name());
           listener.onLogExtentReleased(extent);
@@ -73,6 +73,10 @@ final class Tables {
     names.releaseName(name);
     releaseListener.accept(name.counter());
     damage.removeExtent(name.counter());
+  }
+
+  SlotId getSlotId(int address) {
+    return SlotId.forArray(arrays.getArrayOf(address).getStoredArray(), Addresses.getRank(address));
   }
 
   /** Returns whether {@code slot} is in a current or retired array, or in a retained log extent. */

@@ -12,11 +12,11 @@ import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.commands.LoggedWrite;
-import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.damage.JobDamage;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.RankReference;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.records.SavedResult;
@@ -66,8 +66,11 @@ class LogEntryCodecTest {
         new Command.Plan(createBytes(32), createBytes(64), Command.Plan.REFRESH, 0.05, 2),
         new Command.RetryJob(Long.MAX_VALUE, 3),
         createFinish(JobDamage.EMPTY),
-        createFinish(new JobDamage(5, List.of(REFERENCE, REFERENCE), List.of(REFERENCE))),
-        new Command.SetDamage(new SlotId(1, 2, 3), DamagedSlot.State.ABANDONED),
+        createFinish(
+            new JobDamage(
+                List.of(new long[] {1, -1}), 5, List.of(REFERENCE, REFERENCE), List.of(REFERENCE))),
+        new Command.SetDamage(1, 2, new int[] {3, 1 << 18}, SlotState.RETURNED),
+        new Command.AbandonDamage(),
         new Command.StartRefresh(),
         new Command.StartRepair(new long[] {7, 1L << 39}),
         new Command.ConfirmBackup(1L << 40, 2, 1L << 39),
@@ -116,8 +119,10 @@ class LogEntryCodecTest {
     assertThat(encodeCommands(new Command.Round(createBytes(32), 256, 256, blocks)))
         .hasSameSizeAs(encodeCommands(new Command.Round(createBytes(32), 256, 256, new int[0])));
     assertThat(
-            encodeCommands(createFinish(new JobDamage(3, List.of(REFERENCE), List.of(REFERENCE)))))
-        .hasSameSizeAs(encodeCommands(createFinish(new JobDamage(3, List.of(), List.of()))));
+            encodeCommands(
+                createFinish(new JobDamage(List.of(), 3, List.of(REFERENCE), List.of(REFERENCE)))))
+        .hasSameSizeAs(
+            encodeCommands(createFinish(new JobDamage(List.of(), 3, List.of(), List.of()))));
   }
 
   @Test

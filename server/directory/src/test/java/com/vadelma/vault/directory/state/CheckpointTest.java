@@ -149,15 +149,15 @@ class CheckpointTest {
         directory.getStoredSlotCount(),
         directory.getOldestKeyGeneration(),
         directory.getOldestExtentAgeMillis(),
-        directory.getDamagedSlotCount(),
-        directory.getIncompleteBlockCount());
+        directory.getDamage().listExtents().size(),
+        directory.getDamage().getIncompleteBlockCount());
   }
 
   private static List<Object> describeState(ShardDirectory directory) {
     var values = new ArrayList<>(describeCounts(directory));
     values.add(directory.getJobs().stream().map(CheckpointTest::describeJob).toList());
     values.add(directory.listWindowRounds().stream().map(CheckpointTest::describeRound).toList());
-    values.add(List.of(directory.listLogExtents(), directory.listDamagedSlots()));
+    values.add(List.of(directory.listLogExtents(), directory.getDamage().listExtents()));
     directory.forEachArray(values::add);
     var blocks = new LongArrayList();
     for (int partition = 0; partition < RecordTable.PARTITION_COUNT; partition++) {

@@ -9,11 +9,12 @@ import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.damage.DamageTable;
-import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.DamagedExtent;
 import com.vadelma.vault.directory.damage.JobDamage;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.RankReference;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob;
@@ -24,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -232,7 +232,7 @@ class JobCommandsTest {
     assertThat(minFreeHandleCount[0]).isGreaterThan(DamageTable.MAX_EXTENT_COUNT);
   }
 
-  private CommandResult setDamage(SlotId slot, DamagedSlot.State state) {
+  private CommandResult setDamage(SlotId slot, SlotState state) {
     return driver.applyCommand(new Command.SetDamage(slot, state));
   }
 
@@ -248,25 +248,25 @@ class JobCommandsTest {
     driver.createShard(0, 0);
     SlotId slot = directory.getSlotId(driver.takeRound(1, 1).getAddress(0, 3));
     assertRejected(
-        new Command.SetDamage(slot, DamagedSlot.State.RETURNED),
-        new Command.SetDamage(new SlotId(999, 1, 0), DamagedSlot.State.MISSING),
-        new Command.SetDamage(new SlotId(slot.counter(), 1, -1), DamagedSlot.State.MISSING));
-    setDamage(slot, DamagedSlot.State.MISSING);
+        new Command.SetDamage(slot, SlotState.RETURNED),
+        new Command.SetDamage(new SlotId(999, 1, 0), SlotState.MISSING),
+        new Command.SetDamage(new SlotId(slot.counter(), 1, -1), SlotState.MISSING));
+    setDamage(slot, SlotState.MISSING);
     takeSteps(30 * 1024);
     driver.runRefresh();
     assertThat(directory.findArray(slot.counter())).isNotNull();
 
-    setDamage(slot, DamagedSlot.State.RETURNED);
+    setDamage(slot, SlotState.RETURNED);
     takeSteps(14 * 1024);
-    assertThat(directory.listDamagedSlots())
-        .containsExactly(new DamagedSlot(slot, DamagedSlot.State.RETURNED));
+    assertThat(directory.getDamage().listExtents())
+        .containsExactly(new DamagedExtent(slot.counter(), slot.provider(), 0, 1, 0));
     takeSteps(2 * 1024);
-    assertThat(directory.listDamagedSlots()).isEmpty();
+    assertThat(directory.getDamage().listExtents()).isEmpty();
     assertThat(directory.findArray(slot.counter())).isNull();
   }
 
   @Test
-  void blockKeepsItsReferenceToAbandonedLogCell() {
+  void blockThatLacksAnAbandonedLogCellStaysUnreadable() {
     driver.createShard(0, 0);
     driver.storeRecord(TAG, 100);
     driver.startEpoch();
@@ -287,42 +287,62 @@ class JobCommandsTest {
                 job.listNames(),
                 List.of(ShardDriver.LAYOUT),
                 job.checksum(),
-                new JobDamage(1, List.of(new RankReference(0, rank, reference)), List.of()));
+                new JobDamage(
+                    List.of(), 1, List.of(new RankReference(0, rank, reference)), List.of()));
     assertRejected(createFinish.apply(0));
-    setDamage(cell, DamagedSlot.State.MISSING);
+    setDamage(cell, SlotState.MISSING);
     assertRejected(createFinish.apply(1));
     assertThat(driver.applyCommand(createFinish.apply(0))).isEqualTo(CommandResult.APPLIED);
     driver.runJobs();
     assertThat(directory.findRetainedLog(cell.counter())).isNotNull();
 
-    setDamage(cell, DamagedSlot.State.ABANDONED);
+    assertThat(driver.applyCommand(new Command.AbandonDamage()))
+        .isEqualTo(new CommandResult.DamageAbandoned(1));
     assertThat(directory.listLogExtents()).isEmpty();
-    assertThat(directory.listDamagedSlots()).isEmpty();
-    assertThat(directory.getIncompleteBlockCount()).isEqualTo(1);
+    assertThat(directory.getDamage().listExtents()).isEmpty();
+    assertThat(directory.getDamage().getIncompleteBlockCount()).isEqualTo(1);
     TakenRound round = driver.takeRound(1, 1, driver.getRecord(TAG).blocks());
-    assertThat(directory.listStepReferences(round.getFirstStep())).containsExactly(reference);
+    assertThat(directory.getDamage().listStepReferences(round.getFirstStep())).isEmpty();
+    driver.runRefresh();
+    assertThat(directory.getDamage().countUnreadableBlocks()).isEqualTo(1);
   }
 
   @Test
-  void damageIsLimitedTo64ArraysAnd4096Slots() {
+  void damageIsLimitedToMoreExtentsThanOneProviderHas() {
     driver.createShard(0, 100_000);
+    takeSteps(4L * directory.getEvictionPeriod());
     var arrays = new ArrayList<StoredArray>();
     directory.forEachArray(arrays::add);
-    IntFunction<SlotId> getSlot = index -> SlotId.forArray(arrays.get(index % 64), index / 64);
-    for (int index = 0; index < 4096; index++) {
-      assertThat(setDamage(getSlot.apply(index), DamagedSlot.State.MISSING))
-          .isEqualTo(CommandResult.APPLIED);
-      if (index == 63) {
-        assertRejected(
-            new Command.SetDamage(SlotId.forArray(arrays.get(64), 0), DamagedSlot.State.MISSING));
-      }
+    int maxCount = directory.getDamage().getMaxKeptExtentCount();
+    assertThat(arrays.stream().filter(array -> array.provider() == 0)).hasSizeLessThan(maxCount);
+    for (StoredArray array : arrays.subList(0, maxCount)) {
+      int[] ranks = IntStream.range(0, array.slotCount()).toArray();
+      var command =
+          new Command.SetDamage(array.name().counter(), array.provider(), ranks, SlotState.MISSING);
+      assertThat(driver.applyCommand(command)).isEqualTo(CommandResult.APPLIED);
     }
-    assertRejected(new Command.SetDamage(getSlot.apply(4096), DamagedSlot.State.MISSING));
-    assertThat(setDamage(getSlot.apply(0), DamagedSlot.State.MISSING))
+    SlotId surplusSlot = SlotId.forArray(arrays.get(maxCount), 0);
+    assertRejected(new Command.SetDamage(surplusSlot, SlotState.MISSING));
+    assertThat(setDamage(SlotId.forArray(arrays.getFirst(), 0), SlotState.MISSING))
         .isEqualTo(CommandResult.APPLIED);
-    setDamage(getSlot.apply(0), DamagedSlot.State.ABANDONED);
-    assertThat(setDamage(getSlot.apply(4096), DamagedSlot.State.MISSING))
-        .isEqualTo(CommandResult.APPLIED);
+    driver.applyCommand(new Command.AbandonDamage());
+    assertThat(setDamage(surplusSlot, SlotState.MISSING)).isEqualTo(CommandResult.APPLIED);
+  }
+
+  @Test
+  void noPadIsBoundUntilADamagedPadArrayHasASuccessor() {
+    driver.createShard(0, 0);
+    SlotId slot = directory.getSlotId(driver.takeRound(1, 1).getAddress(0, 3));
+    while (!directory.isJobDue(0)) {
+      driver.takeRound(0, 8);
+    }
+    setDamage(slot, SlotState.MISSING);
+    assertThat(ShardDriver.loadSnapshot(directory.createSnapshot()).isJobDue(0)).isFalse();
+
+    assertThat(driver.planJob(Command.Plan.REFRESH).inputs())
+        .extracting(input -> input.array().name().counter())
+        .containsExactly(slot.counter());
+    assertThat(directory.isJobDue(0)).isTrue();
   }
 
   /** A provider may hold an orphan of each attempt, with the shares that were live at the plan. */

@@ -81,15 +81,15 @@ class ReferenceComparisonTest {
     reference.badSlotProbability = 0.002;
     for (int index = 0; index < 8; index++) {
       runActions(workload, 800);
-      assertThat(driver.directory.getIncompleteBlockCount()).isPositive();
+      assertThat(driver.directory.getDamage().getIncompleteBlockCount()).isPositive();
       reference.returnSlots();
     }
     reference.badSlotProbability = 0;
     driver.runRefresh();
     reference.checkAll(driver.directory);
     assertThat(reference.removedReferenceCount).isGreaterThan(50);
-    assertThat(driver.directory.getIncompleteBlockCount()).isZero();
-    assertThat(driver.directory.listDamagedSlots()).isEmpty();
+    assertThat(driver.directory.getDamage().getIncompleteBlockCount()).isZero();
+    assertThat(driver.directory.getDamage().listExtents()).isEmpty();
   }
 
   @Test

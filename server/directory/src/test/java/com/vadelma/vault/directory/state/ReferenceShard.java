@@ -10,11 +10,11 @@ import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.commands.LoggedWrite;
-import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.damage.JobDamage;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.RankReference;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;
@@ -187,7 +187,8 @@ final class ReferenceShard implements DirectoryListener, ShardDriver.Observer {
         long value = combineShares(directory, round, stepIndex);
         assertThat(value).as("value of a missed block").isEqualTo(expectedValues.get(block));
         var references =
-            new ArrayList<>(directory.listStepReferences(round.getFirstStep() + stepIndex));
+            new ArrayList<>(
+                directory.getDamage().listStepReferences(round.getFirstStep() + stepIndex));
         for (int tier = 0; tier < Addresses.TIER_COUNT; tier++) {
           if ((round.getRealTiers(stepIndex) & 1 << tier) != 0) {
             SlotId slot = directory.getSlotId(round.getAddress(stepIndex, tier));
@@ -210,7 +211,7 @@ final class ReferenceShard implements DirectoryListener, ShardDriver.Observer {
   private boolean drawDamage(SlotId slot) {
     if (random.nextDouble() < badSlotProbability
         && driver
-            .applyCommand(new Command.SetDamage(slot, DamagedSlot.State.MISSING))
+            .applyCommand(new Command.SetDamage(slot, SlotState.MISSING))
             .equals(CommandResult.APPLIED)) {
       withheldSlots.add(slot);
     }
@@ -220,7 +221,7 @@ final class ReferenceShard implements DirectoryListener, ShardDriver.Observer {
   /** Lets all bad slots be read again. */
   void returnSlots() {
     for (SlotId slot : withheldSlots) {
-      assertThat(driver.applyCommand(new Command.SetDamage(slot, DamagedSlot.State.RETURNED)))
+      assertThat(driver.applyCommand(new Command.SetDamage(slot, SlotState.RETURNED)))
           .isEqualTo(CommandResult.APPLIED);
     }
     withheldSlots.clear();
@@ -245,7 +246,7 @@ final class ReferenceShard implements DirectoryListener, ShardDriver.Observer {
   private long combineShares(ShardDirectory directory, TakenRound round, int stepIndex) {
     long value =
         computeCorrection(
-            directory, directory.listStepReferences(round.getFirstStep() + stepIndex));
+            directory, directory.getDamage().listStepReferences(round.getFirstStep() + stepIndex));
     for (int tier = 0; tier < Addresses.TIER_COUNT; tier++) {
       int address = round.getAddress(stepIndex, tier);
       long share = address == Addresses.NONE ? 0 : readSlot(directory, address);
@@ -268,18 +269,19 @@ final class ReferenceShard implements DirectoryListener, ShardDriver.Observer {
     ShardDirectory directory = driver.directory;
     var added = new ArrayList<RankReference>();
     var outputSlots = new ArrayList<long[]>();
+    var zeroedRanks = new ArrayList<long[]>();
     for (PlannedJob.Output output : job.outputs()) {
       assertThat(output.slotCount() % StoredArray.SLOT_COUNT_UNIT).isZero();
       long[] slots = new long[output.slotCount()];
       Arrays.setAll(slots, rank -> computePad(output.padSeed(), rank));
-      carrySources(job, outputSlots.size(), slots, added);
+      zeroedRanks.add(carrySources(job, outputSlots.size(), slots).toLongArray());
       evictBlocks(job, outputSlots.size(), slots, added);
       assertThat(slotsByName.put(output.name(), slots)).as("slots of a new name").isNull();
       readRanksByName.put(output.name(), new BitSet());
       outputSlots.add(slots);
     }
     List<RankReference> removed =
-        directory.listCarriedReferences(job.id()).stream()
+        directory.getDamage().listCarriedReferences(job.id()).stream()
             .filter(carried -> !withheldSlots.contains(carried.reference().slot()))
             .toList();
     for (RankReference carried : removed) {
@@ -288,12 +290,16 @@ final class ReferenceShard implements DirectoryListener, ShardDriver.Observer {
     }
     removedReferenceCount += removed.size();
     List<Layout> layouts = job.outputs().stream().map(_ -> ShardDriver.LAYOUT).toList();
-    var damage = new JobDamage(directory.getDamagedSlotCount(), added, removed);
+    int paddedCount = directory.getDamage().computePaddedCount(job.id());
+    assertThat(added.size() + removed.size())
+        .as("references of a finish")
+        .isLessThanOrEqualTo(paddedCount);
+    var damage = new JobDamage(zeroedRanks, paddedCount, added, removed);
     return new Command.Finish(job.id(), job.listNames(), layouts, job.checksum(), damage);
   }
 
-  private void carrySources(
-      PlannedJob job, int outputIndex, long[] slots, List<RankReference> added) {
+  private BitSet carrySources(PlannedJob job, int outputIndex, long[] slots) {
+    var zeroedRanks = new BitSet();
     var inputByHandle = new HashMap<Integer, PlannedJob.Input>();
     job.inputs().forEach(input -> inputByHandle.put(input.handle(), input));
     int[] sources = job.outputs().get(outputIndex).sources();
@@ -302,11 +308,12 @@ final class ReferenceShard implements DirectoryListener, ShardDriver.Observer {
       SlotId slot = driver.directory.getSlotId(sources[rank]);
       if (drawDamage(slot)) {
         slots[rank] = 0;
-        added.add(new RankReference(outputIndex, rank, new MissingSlotReference(slot, 0)));
+        zeroedRanks.set(rank);
       } else {
         slots[rank] = input.wasRead(slot.rank()) ? 0 : readSlot(driver.directory, sources[rank]);
       }
     }
+    return zeroedRanks;
   }
 
   private void evictBlocks(

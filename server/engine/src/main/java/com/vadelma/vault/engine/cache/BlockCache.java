@@ -49,6 +49,7 @@ public final class BlockCache {
   private long pinnedBytes;
   private long unpinnedBytes;
   private int pinnedCount;
+  private int incompleteCount;
 
   public BlockCache() {
     linkBlock(streamCursor, pinnedHead);
@@ -141,8 +142,8 @@ public final class BlockCache {
     supplyValue(cached, value);
   }
 
-  public boolean hasIncompleteBlocks() {
-    return !incompleteBlocksBySlot.isEmpty();
+  public int getIncompleteCount() {
+    return incompleteCount;
   }
 
   /** Returns the slots that some cached block lacks, in no fixed order. */
@@ -173,6 +174,7 @@ public final class BlockCache {
       incompleteBlocksBySlot.computeIfPresent(
           reference.slot(), (_, list) -> list.remove(cached) && list.isEmpty() ? null : list);
     }
+    incompleteCount += (missingSlots.isEmpty() ? 0 : 1) - (cached.missingSlots.isEmpty() ? 0 : 1);
     cached.missingSlots = missingSlots;
     for (MissingSlotReference reference : missingSlots) {
       incompleteBlocksBySlot.computeIfAbsent(reference.slot(), _ -> new ArrayList<>()).add(cached);
@@ -230,6 +232,7 @@ public final class BlockCache {
   public void clear() {
     blocks = new LinearHashTable<>();
     incompleteBlocksBySlot.clear();
+    incompleteCount = 0;
     for (CachedBlock head : List.of(awaitedHead, pinnedHead, unpinnedHead)) {
       head.older = head;
       head.newer = head;

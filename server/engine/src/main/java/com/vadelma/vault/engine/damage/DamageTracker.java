@@ -2,21 +2,24 @@ package com.vadelma.vault.engine.damage;
 
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
-import com.vadelma.vault.directory.damage.DamageTable;
-import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.DamagedExtent;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.cache.CachedBlock;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.storage.arrays.ArrayStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,10 +37,16 @@ import org.slf4j.LoggerFactory;
  * shares when jobs carry them. No command, request or step depends on whether a slot is real.
  *
  * <p>The leader has the correction of every slot that the directory lists as returned, so each job
- * repairs what it carries before the directory drops the slot.
+ * repairs what it carries before the directory drops the slot. Corrections take memory, so after a
+ * large loss the slots return in batches, whose size follows from the shard's.
  */
 public final class DamageTracker {
   private static final Logger LOG = LoggerFactory.getLogger(DamageTracker.class);
+
+  private static final int MIN_RETURNED_SLOTS = 16_384;
+
+  /** Corrections then take a third of the memory of a cache for 5% of the records. */
+  private static final int BLOCKS_PER_RETURNED_SLOT = 64;
 
   private final LeaderContext context;
   private final ShardDirectory directory;
@@ -46,9 +55,13 @@ public final class DamageTracker {
   private final SlotRetrier retrier;
   private final Map<SlotId, byte[]> correctionsBySlot = new HashMap<>();
 
-  /** The slots that have been proposed as missing, and count towards the limits already. */
-  private final Set<SlotId> proposedSlots = new HashSet<>();
+  /** The extents with slots that are proposed as missing, which count towards the limit already. */
+  private final Long2IntOpenHashMap proposalCountByCounter = new Long2IntOpenHashMap();
 
+  /** The slots that have returned during the present task. */
+  private final SortedSet<SlotId> unproposedReturns = new TreeSet<>();
+
+  private int unappliedReturnCount;
   private boolean hasLoggedLimit;
 
   public DamageTracker(
@@ -57,18 +70,21 @@ public final class DamageTracker {
     this.proposer = proposer;
     this.cache = cache;
     directory = context.directory;
-    retrier = new SlotRetrier(context, arrays, this::onSlotReturned);
+    retrier = new SlotRetrier(context, arrays, this::hasRoomForCorrection, this::onSlotReturned);
   }
 
   /** Must precede this leader's first job. */
   public void start() {
     // The corrections were in the last leader's memory, so these slots must return again.
-    List<SlotId> returnedSlots =
-        directory.listDamagedSlots().stream()
-            .filter(damaged -> damaged.state() == DamagedSlot.State.RETURNED)
-            .map(DamagedSlot::slot)
-            .toList();
-    proposeMissingSlots(returnedSlots, _ -> retrier.start(this::dropUnlistedCorrections));
+    var slots = new TreeSet<SlotId>();
+    for (DamagedExtent extent : directory.getDamage().listExtents()) {
+      directory
+          .getDamage()
+          .copyRanks(extent.counter(), extent.provider(), SlotState.RETURNED)
+          .stream()
+          .forEach(rank -> slots.add(new SlotId(extent.counter(), extent.provider(), rank)));
+    }
+    proposeMissingSlots(slots, _ -> retrier.start(this::dropUnneededCorrections));
   }
 
   /**
@@ -80,7 +96,8 @@ public final class DamageTracker {
   public void commitBadSlots(Collection<SlotId> badSlots, Consumer<Boolean> onDecided) {
     // A log extent can be released during a refill. No pinned block is in it then.
     SortedSet<SlotId> slots = new TreeSet<>(badSlots);
-    slots.removeIf(slot -> !isStored(slot));
+    Map<Long, Boolean> isStoredByCounter = new HashMap<>();
+    slots.removeIf(slot -> !isStoredByCounter.computeIfAbsent(slot.counter(), this::isStored));
     if (fitsInTable(slots)) {
       hasLoggedLimit = false;
       retrier.resetBackoff();
@@ -90,72 +107,118 @@ public final class DamageTracker {
     if (!hasLoggedLimit) {
       hasLoggedLimit = true;
       LOG.error(
-          "shard {}: a read waits for {} missing or forged slots of provider {}, because a shard"
-              + " continues without at most {} slots in {} extents; restore that provider's nodes",
+          "shard {}: a read waits for {} missing or forged slots of provider {}, because the shard"
+              + " keeps at most {} damaged extents; restore that provider's nodes, or abandon the"
+              + " missing slots",
           context.shard,
           slots.size(),
           slots.getFirst().provider(),
-          DamageTable.MAX_SLOT_COUNT,
-          DamageTable.MAX_EXTENT_COUNT);
+          directory.getDamage().getMaxKeptExtentCount());
     }
     onDecided.accept(false);
   }
 
-  private boolean isStored(SlotId slot) {
-    return directory.findArray(slot.counter()) != null
-        || directory.findRetainedLog(slot.counter()) != null;
+  private boolean isStored(long counter) {
+    return directory.findArray(counter) != null || directory.findRetainedLog(counter) != null;
   }
 
   /** Admits all or none, since a read that is repeated anyway must not use up the table. */
   private boolean fitsInTable(Set<SlotId> slots) {
-    var keptSlots = new HashSet<>(slots);
-    keptSlots.addAll(proposedSlots);
-    for (DamagedSlot damaged : directory.listDamagedSlots()) {
-      if (damaged.state() == DamagedSlot.State.ABANDONED) {
-        keptSlots.remove(damaged.slot());
-      } else {
-        keptSlots.add(damaged.slot());
-      }
-    }
-    return keptSlots.size() <= DamageTable.MAX_SLOT_COUNT
-        && keptSlots.stream().mapToLong(SlotId::counter).distinct().count()
-            <= DamageTable.MAX_EXTENT_COUNT;
+    DamageView damage = directory.getDamage();
+    var addedCounters = new LongOpenHashSet(proposalCountByCounter.keySet());
+    slots.forEach(slot -> addedCounters.add(slot.counter()));
+    addedCounters.removeIf(damage::isKept);
+    return addedCounters.isEmpty()
+        || damage.countKeptExtents() + addedCounters.size() <= damage.getMaxKeptExtentCount();
   }
 
-  private void proposeMissingSlots(Collection<SlotId> slots, Consumer<Boolean> onDecided) {
+  /** The commands' order and sizes follow from the slots, and not from the order of a read. */
+  private static List<Command.SetDamage> createCommands(SortedSet<SlotId> slots, SlotState state) {
+    var commands = new ArrayList<Command.SetDamage>();
+    List<SlotId> sorted = List.copyOf(slots);
+    for (int index = 0; index < sorted.size(); ) {
+      SlotId first = sorted.get(index);
+      var ranks = new IntArrayList();
+      while (index < sorted.size()
+          && ranks.size() < Command.SetDamage.MAX_RANK_COUNT
+          && sorted.get(index).counter() == first.counter()
+          && sorted.get(index).provider() == first.provider()) {
+        ranks.add(sorted.get(index++).rank());
+      }
+      commands.add(
+          new Command.SetDamage(first.counter(), first.provider(), ranks.toIntArray(), state));
+    }
+    return commands;
+  }
+
+  private void proposeMissingSlots(SortedSet<SlotId> slots, Consumer<Boolean> onDecided) {
     if (slots.isEmpty()) {
       onDecided.accept(true);
       return;
     }
-    var results = new ArrayList<Boolean>(slots.size());
-    proposedSlots.addAll(slots);
-    for (SlotId slot : slots) {
+    List<Command.SetDamage> commands = createCommands(slots, SlotState.MISSING);
+    var results = new ArrayList<Boolean>(commands.size());
+    for (Command.SetDamage command : commands) {
+      proposalCountByCounter.addTo(command.counter(), 1);
       proposer.enqueueCommand(
-          new Command.SetDamage(slot, DamagedSlot.State.MISSING),
+          command,
           result -> {
-            proposedSlots.remove(slot);
+            if (proposalCountByCounter.addTo(command.counter(), -1) == 1) {
+              proposalCountByCounter.remove(command.counter());
+            }
             results.add(!(result instanceof CommandResult.Rejected));
-            if (results.size() == slots.size()) {
+            if (results.size() == commands.size()) {
               context.execute(() -> onDecided.accept(!results.contains(false)));
             }
           });
     }
   }
 
+  private boolean hasRoomForCorrection() {
+    return correctionsBySlot.size() < computeMaxReturnedCount(directory);
+  }
+
+  private static int computeMaxReturnedCount(ShardDirectory directory) {
+    return Math.max(MIN_RETURNED_SLOTS, directory.getPublicBlockCount() / BLOCKS_PER_RETURNED_SLOT);
+  }
+
+  /** Returns whether missing slots may be readable, and only wait for their batch. */
+  public static boolean hasReturnBacklog(ShardDirectory directory) {
+    return directory.getDamage().countSlots(SlotState.RETURNED)
+        >= computeMaxReturnedCount(directory);
+  }
+
   private void onSlotReturned(SlotId slot, byte[] correction) {
+    // An operator may have abandoned it during the read, and its blocks count as lost then.
+    if (!hasRoomForCorrection() || directory.getDamage().findState(slot) != SlotState.MISSING) {
+      return;
+    }
     correctionsBySlot.put(slot, correction);
-    proposer.enqueueCommand(new Command.SetDamage(slot, DamagedSlot.State.RETURNED), _ -> {});
+    if (unproposedReturns.isEmpty()) {
+      context.execute(this::proposeReturnedSlots);
+    }
+    unproposedReturns.add(slot);
     for (CachedBlock cached : cache.listIncompleteBlocks(slot)) {
       BlockValue corrected = applyCorrections(cached.getRequiredValue(), cached.getMissingSlots());
       cache.replaceValue(cached, corrected.bytes(), corrected.missingSlots());
     }
   }
 
-  private void dropUnlistedCorrections() {
-    if (!correctionsBySlot.isEmpty()) {
-      var listedSlots = new HashSet<SlotId>();
-      directory.listDamagedSlots().forEach(damaged -> listedSlots.add(damaged.slot()));
-      correctionsBySlot.keySet().retainAll(listedSlots);
+  private void proposeReturnedSlots() {
+    for (Command.SetDamage command : createCommands(unproposedReturns, SlotState.RETURNED)) {
+      unappliedReturnCount++;
+      proposer.enqueueCommand(command, _ -> unappliedReturnCount--);
+    }
+    unproposedReturns.clear();
+  }
+
+  private void dropUnneededCorrections() {
+    DamageView damage = directory.getDamage();
+    if (unappliedReturnCount == 0
+        && unproposedReturns.isEmpty()
+        && correctionsBySlot.size() != damage.countSlots(SlotState.RETURNED)) {
+      correctionsBySlot.keySet().removeIf(slot -> damage.findState(slot) != SlotState.RETURNED);
+      retrier.resetBackoff();
     }
   }
 
@@ -183,6 +246,14 @@ public final class DamageTracker {
     return new BlockValue(corrected, List.copyOf(remaining));
   }
 
+  boolean hasCorrections() {
+    return !correctionsBySlot.isEmpty();
+  }
+
+  boolean hasCorrection(SlotId slot) {
+    return correctionsBySlot.containsKey(slot);
+  }
+
   /** XORs what {@code reference} stands for into {@code target}, if its slot has returned. */
   boolean tryCorrect(MissingSlotReference reference, byte[] target) {
     byte[] correction = correctionsBySlot.get(reference.slot());
@@ -199,7 +270,7 @@ public final class DamageTracker {
 
   /** Returns what the cached value of {@code block} lacks. */
   List<MissingSlotReference> listMissingSlots(int block) {
-    CachedBlock cached = cache.hasIncompleteBlocks() ? cache.findBlock(block) : null;
+    CachedBlock cached = cache.getIncompleteCount() > 0 ? cache.findBlock(block) : null;
     return cached == null ? List.of() : cached.getMissingSlots();
   }
 

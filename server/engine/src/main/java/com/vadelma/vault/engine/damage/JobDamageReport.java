@@ -10,20 +10,18 @@ import com.vadelma.vault.directory.state.ShardDirectory;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** Collects how one attempt of a job changes what its blocks lack. Confined to the shard thread. */
 public final class JobDamageReport {
-  /**
-   * The padding of a finish beyond the count of damaged slots. A log cell can hold parts of several
-   * blocks, so a job can have more references than there are slots.
-   */
-  private static final int EXTRA_PADDING_COUNT = 64;
-
   private final ShardDirectory directory;
   private final PlannedJob job;
+  private final int paddedCount;
+  private final List<BitSet> zeroedRanks = new ArrayList<>();
   private final List<RankReference> added = new ArrayList<>();
   private final List<RankReference> removed = new ArrayList<>();
   private final List<Int2ObjectMap<byte[]>> correctionsByOutput = new ArrayList<>();
@@ -35,12 +33,22 @@ public final class JobDamageReport {
       correctionsByOutput.add(new Int2ObjectOpenHashMap<>());
       addEvictedReferences(tracker, outputIndex);
     }
-    for (RankReference carried : directory.listCarriedReferences(job.id())) {
-      byte[] correction =
-          correctionsByOutput
-              .get(carried.outputIndex())
-              .computeIfAbsent(carried.rank(), _ -> new byte[StoredArray.SHARE_BYTES]);
-      if (tracker.tryCorrect(carried.reference(), correction)) {
+    paddedCount = directory.getDamage().computePaddedCount(job.id());
+    if (tracker.hasCorrections()) {
+      addCorrections(tracker);
+    }
+  }
+
+  /** A later job makes the corrections for which the finish has no room. */
+  private void addCorrections(DamageTracker tracker) {
+    for (RankReference carried : directory.getDamage().listCarriedReferences(job.id())) {
+      if (tracker.hasCorrection(carried.reference().slot())
+          && added.size() + removed.size() < paddedCount) {
+        tracker.tryCorrect(
+            carried.reference(),
+            correctionsByOutput
+                .get(carried.outputIndex())
+                .computeIfAbsent(carried.rank(), _ -> new byte[StoredArray.SHARE_BYTES]));
         removed.add(carried);
       }
     }
@@ -69,10 +77,12 @@ public final class JobDamageReport {
     Set<SlotId> slots = new HashSet<>(badSlots);
     for (int outputIndex = 0; outputIndex < job.outputs().size(); outputIndex++) {
       int[] sources = job.outputs().get(outputIndex).sources();
+      if (zeroedRanks.size() == outputIndex) {
+        zeroedRanks.add(new BitSet());
+      }
       for (int rank = 0; rank < sources.length; rank++) {
-        SlotId source = directory.getSlotId(sources[rank]);
-        if (slots.contains(source)) {
-          added.add(new RankReference(outputIndex, rank, new MissingSlotReference(source, 0)));
+        if (slots.contains(directory.getSlotId(sources[rank]))) {
+          zeroedRanks.get(outputIndex).set(rank);
         }
       }
     }
@@ -80,7 +90,11 @@ public final class JobDamageReport {
 
   /** Returns the part of the job's finish, whose size does not show which slots are live. */
   public JobDamage createJobDamage() {
-    int slotCount = directory.getDamagedSlotCount();
-    return new JobDamage(slotCount == 0 ? 0 : slotCount + EXTRA_PADDING_COUNT, added, removed);
+    var bitmaps = new ArrayList<long[]>();
+    for (BitSet ranks : zeroedRanks) {
+      int slotCount = job.outputs().get(bitmaps.size()).slotCount();
+      bitmaps.add(Arrays.copyOf(ranks.toLongArray(), slotCount / Long.SIZE));
+    }
+    return new JobDamage(bitmaps, paddedCount, added, removed);
   }
 }

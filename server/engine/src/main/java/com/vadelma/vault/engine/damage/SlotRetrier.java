@@ -4,9 +4,9 @@ import static com.vadelma.vault.directory.extents.StoredArray.SHARE_BYTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.crypto.PadExpander;
-import com.vadelma.vault.crypto.Permutation;
-import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.DamagedExtent;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.engine.core.LeaderContext;
@@ -15,21 +15,29 @@ import com.vadelma.vault.storage.arrays.ArrayStore;
 import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
 import com.vadelma.vault.storage.arrays.SlotList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
-/** Reads all missing slots again on one timer, whether or not a block lacks them. */
+/**
+ * Reads missing slots again on one timer, whether or not a block lacks them. After a large loss it
+ * reads a sample, and goes on with each extent that returns a slot. Samples are random, so that the
+ * slots return in the end however often the leader changes.
+ */
 final class SlotRetrier {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final int MAX_BACKOFF_TICKS = 16;
+  private static final int MAX_EXTENTS_PER_RETRY = 64;
+  private static final int MAX_SLOTS_PER_READ = 1024;
   private static final byte[] ZERO_VALUE = new byte[SHARE_BYTES];
 
   private final LeaderContext context;
   private final ArrayStore arrays;
+  private final BooleanSupplier hasRoom;
   private final BiConsumer<SlotId, byte[]> onReturned;
   private final PadExpander expander = new PadExpander();
 
@@ -42,8 +50,16 @@ final class SlotRetrier {
   /** An array, or one provider's part of a log extent. */
   private record Source(long counter, int provider) {}
 
-  /** {@code onReturned} gets each slot that has authenticated, and its correction. */
-  SlotRetrier(LeaderContext context, ArrayStore arrays, BiConsumer<SlotId, byte[]> onReturned) {
+  /**
+   * Nothing is read unless {@code hasRoom} is true. {@code onReturned} gets each slot that has
+   * authenticated, and its correction.
+   */
+  SlotRetrier(
+      LeaderContext context,
+      ArrayStore arrays,
+      BooleanSupplier hasRoom,
+      BiConsumer<SlotId, byte[]> onReturned) {
+    this.hasRoom = hasRoom;
     this.context = context;
     this.arrays = arrays;
     this.onReturned = onReturned;
@@ -69,53 +85,85 @@ final class SlotRetrier {
   }
 
   private void retrySlots() {
-    Map<Source, List<SlotId>> slotsBySource = new LinkedHashMap<>();
-    for (DamagedSlot damaged : context.directory.listDamagedSlots()) {
-      if (damaged.state() == DamagedSlot.State.MISSING) {
-        var source = new Source(damaged.slot().counter(), damaged.slot().provider());
-        slotsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(damaged.slot());
+    var sources = new ArrayList<Source>();
+    for (DamagedExtent extent : context.directory.getDamage().listExtents()) {
+      var source = new Source(extent.counter(), extent.provider());
+      if (extent.missingCount() > 0 && !readingSources.contains(source)) {
+        sources.add(source);
       }
     }
-    slotsBySource.keySet().removeAll(readingSources);
-    slotsBySource.forEach(this::readSource);
+    Collections.shuffle(sources, context.random);
+    for (Source source : sources.subList(0, Math.min(sources.size(), MAX_EXTENTS_PER_RETRY))) {
+      readingSources.add(source);
+      context.execute(() -> readSource(source, new BitSet()));
+    }
   }
 
-  private void readSource(Source source, List<SlotId> slots) {
+  /** The directory may still list {@code returnedRanks} as missing. */
+  private void readSource(Source source, BitSet returnedRanks) {
+    BitSet ranks =
+        context
+            .directory
+            .getDamage()
+            .copyRanks(source.counter(), source.provider(), SlotState.MISSING);
+    ranks.andNot(returnedRanks);
+    if (ranks.isEmpty() || !hasRoom.getAsBoolean()) {
+      readingSources.remove(source);
+      return;
+    }
     StoredArray array = context.directory.findArray(source.counter());
     RetainedLog log = context.directory.findRetainedLog(source.counter());
     if (array != null) {
-      readArray(source, array, slots);
+      readArray(source, array, ranks, returnedRanks);
     } else if (log == null) {
       throw new IllegalStateException(
           "extent " + source.counter() + " has a missing slot, but was released");
     } else if (source.provider() == log.extent().closingProvider()) {
-      readClosingShares(source, log, Set.copyOf(slots));
+      readClosingShares(source, log, ranks);
     } else {
-      readArray(source, log.extent().getPadArray(source.provider()), slots);
+      readArray(source, log.extent().getPadArray(source.provider()), ranks, returnedRanks);
     }
-    readingSources.add(source);
   }
 
-  private void readArray(Source source, StoredArray array, List<SlotId> slots) {
-    Permutation permutation = new Permutations(context).createPermutation(array);
-    var positions = new SlotList(slots.size());
-    slots.forEach(slot -> positions.addSlot(array, permutation.getPosition(slot.rank())));
+  private void readArray(Source source, StoredArray array, BitSet ranks, BitSet returnedRanks) {
+    // The sample is a range of positions, since the low ranks are the live ones.
+    int[] ranksByPosition = new Permutations(context).createPermutation(array).computeRanks();
+    var slots = new SlotList(MAX_SLOTS_PER_READ);
+    int firstPosition = context.random.nextInt(array.slotCount());
+    for (int count = 0; count < array.slotCount() && slots.size() < MAX_SLOTS_PER_READ; count++) {
+      int position = (firstPosition + count) % array.slotCount();
+      if (ranks.get(ranksByPosition[position])) {
+        slots.addSlot(array, position);
+      }
+    }
+    int[] selectedRanks = new int[slots.size()];
+    Arrays.setAll(selectedRanks, index -> ranksByPosition[slots.getPosition(index)]);
+    boolean isSample = slots.size() < ranks.cardinality();
     arrays.readSlots(
         array.provider(),
-        positions,
+        slots,
         Priority.BULK,
-        (index, buffer, offset) ->
-            acceptValue(slots.get(index), buffer, offset, array.valueBytes()),
-        _ -> readingSources.remove(source));
+        (index, buffer, offset) -> {
+          returnedRanks.set(selectedRanks[index]);
+          acceptValue(
+              SlotId.forArray(array, selectedRanks[index]), buffer, offset, array.valueBytes());
+        },
+        badIndexes -> {
+          if (isSample && badIndexes.length < slots.size()) {
+            context.execute(() -> readSource(source, returnedRanks));
+          } else {
+            readingSources.remove(source);
+          }
+        });
   }
 
-  private void readClosingShares(Source source, RetainedLog log, Set<SlotId> slots) {
+  private void readClosingShares(Source source, RetainedLog log, BitSet cells) {
     arrays.readLogBatches(
         log.extent(),
         log.batchCellCounts(),
         (cell, buffer, offset) -> {
-          var slot = new SlotId(source.counter(), source.provider(), cell);
-          if (slots.contains(slot)) {
+          if (cells.get(cell)) {
+            var slot = new SlotId(source.counter(), source.provider(), cell);
             acceptValue(slot, buffer, offset, SHARE_BYTES);
           }
         },

@@ -3,7 +3,6 @@ package com.vadelma.vault.engine.failover;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.WarmState;
 import com.vadelma.vault.directory.commands.LogEntry;
-import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.DirectoryListener;
 import com.vadelma.vault.directory.state.ShardDirectory;
@@ -14,7 +13,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,10 +104,8 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
    */
   public CopyMark adoptCopy(Supplier<CopyMark> progress) {
     // The directory drops a slot once all stored blocks are repaired, and nobody retries it then.
-    if (!directory.listDamagedSlots().stream()
-        .map(DamagedSlot::slot)
-        .collect(Collectors.toSet())
-        .containsAll(cache.getMissingSlots())) {
+    if (cache.getMissingSlots().stream()
+        .anyMatch(slot -> directory.getDamage().findState(slot) == null)) {
       dropCopy();
     }
     leaderMark = progress;

@@ -240,7 +240,8 @@ final class FetchTable {
   private Outcome createOutcome(RecordEntry entry, RecordCipher.@Nullable Opened opened) {
     if (opened == null) {
       // A block that lacks a damaged slot is cached like any other, and fails here.
-      if (!cache.hasIncompleteBlocks()) {
+      if (cache.getIncompleteCount() + context.directory.getDamage().getIncompleteBlockCount()
+          == 0) {
         LOG.error("Shard {} refuses a record whose blocks failed authentication", context.shard);
       }
       return new Outcome.Refused(RefusalCause.PAGE_UNREADABLE);

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.directory.commands.Command;
-import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
@@ -111,12 +111,11 @@ public final class RefreshScheduler {
    * A returned slot keeps its extent until a later refresh, or for steps that only clients cause.
    */
   private boolean isBlockedByReturnedSlot() {
-    return directory.getDamagedSlotCount() > 0
+    return directory.getDamage().countSlots(SlotState.RETURNED) > 0
         && !isInUse.getAsBoolean()
         && (hasExpiredExtent()
             || directory.getOldestKeyGeneration() < context.getKeyring().getCurrentGeneration())
-        && directory.listDamagedSlots().stream()
-            .noneMatch(slot -> slot.state() == DamagedSlot.State.MISSING);
+        && directory.getDamage().countSlots(SlotState.MISSING) == 0;
   }
 
   private boolean isKeyOutdated() {

@@ -93,7 +93,7 @@ public final class StepReader {
       Assembly assembly = null;
       if (realTiers != 0 && directory.getStepOfBlock(block) == step) {
         byte[] value = new byte[directory.getBlockBytes(block)];
-        assembly = new Assembly(step, block, value, directory.listStepReferences(step));
+        assembly = new Assembly(step, block, value, directory.getDamage().listStepReferences(step));
         assemblies.add(assembly);
       }
       for (int tier = 0; tier < Addresses.TIER_COUNT; tier++) {

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.directory.commands.Command;
-import com.vadelma.vault.directory.damage.DamageTable;
-import com.vadelma.vault.directory.damage.DamagedSlot;
+import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.engine.jobs.JobFixture.SentRequest;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -185,20 +187,20 @@ class JobFaultTest {
     workload.verifyAllBlocks();
   }
 
-  /** Uses returned slots of the pad providers, which the leader does not retry. */
+  /** Uses returned slots of log extents, which the leader does not retry. */
   private void fillDamageTable() {
-    var slots = new ArrayList<SlotId>();
-    fixture.directory.forEachArray(
-        array -> {
-          for (int rank = 0;
-              array.provider() != CLOSING_PROVIDER && rank < array.slotCount();
-              rank++) {
-            slots.add(SlotId.forArray(array, rank));
-          }
-        });
-    for (SlotId slot : slots.subList(0, DamageTable.MAX_SLOT_COUNT)) {
-      fixture.commitCommand(new Command.SetDamage(slot, DamagedSlot.State.MISSING));
-      fixture.commitCommand(new Command.SetDamage(slot, DamagedSlot.State.RETURNED));
+    DamageView damage = fixture.directory.getDamage();
+    while (damage.countKeptExtents() < damage.getMaxKeptExtentCount()) {
+      var layouts = IntStream.range(0, 4).mapToObj(fixture.storage::selectCopyLayout).toList();
+      ExtentName name =
+          ((CommandResult.LogOpened) fixture.commitCommand(new Command.OpenLog(1, 0, layouts)))
+              .extent()
+              .name();
+      fixture.commitCommand(new Command.AppendLog(name, 0, 8, List.of()));
+      fixture.commitCommand(new Command.CloseLog(name));
+      var slot = new SlotId(name.counter(), 1, 0);
+      fixture.commitCommand(new Command.SetDamage(slot, SlotState.MISSING));
+      fixture.commitCommand(new Command.SetDamage(slot, SlotState.RETURNED));
     }
     fixture.requests.clear();
   }

@@ -6,6 +6,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.SlotCipher;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.storage.StorageEnvironment;
 import java.util.ArrayList;
@@ -77,6 +78,22 @@ public final class ExtentKeys {
     for (int index = 0; index < stripeCount; index++) {
       words[2 * index] = name.epoch();
       words[2 * index + 1] = packItemIndex(name, layout, firstStripe + index, column);
+    }
+    getLabels(provider).encodeIds(words);
+    return convertToLabels(words);
+  }
+
+  /** Returns the labels of the items that hold the closing shares of {@code log}. */
+  public List<Label> computeBatchLabels(RetainedLog log) {
+    ExtentName name = log.extent().name();
+    int provider = log.extent().closingProvider();
+    long[] words = new long[2 * log.batchCellCounts().length];
+    int firstCell = 0;
+    for (int batch = 0; batch < log.batchCellCounts().length; batch++) {
+      words[2 * batch] = name.epoch();
+      words[2 * batch + 1] =
+          packItemIndex(name, log.extent().layouts().get(provider), firstCell, 0);
+      firstCell += log.batchCellCounts()[batch];
     }
     getLabels(provider).encodeIds(words);
     return convertToLabels(words);

@@ -8,6 +8,7 @@ import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.storage.arrays.ExtentKeys;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.Placement;
@@ -28,8 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lists each node at the start, after its restart and periodically. A listing verifies the node's
- * incarnation, shows the arrays that it has lost, and finds its orphans: released extents whose
- * deletion it missed or that came back with an old disk, and the arrays of failed jobs.
+ * incarnation, shows the arrays and log extents that it has lost, and finds its orphans: released
+ * extents whose deletion it missed or that came back with an old disk, and the arrays of failed
+ * jobs.
  *
  * <p>Nothing is deleted before {@link #hasCheckedProviders}, or once a newer extent has been found.
  */
@@ -59,6 +61,12 @@ public final class Inventory {
   private final @Nullable BackupInspector backup;
   private final ExtentDeleter deleter;
   private final Int2ObjectMap<ListingState> statesByNodeId = new Int2ObjectOpenHashMap<>();
+
+  // The log as of the last two calls of settleLogs. A batch commits before its last
+  // copy arrives, so listings expect only the older state.
+  private List<RetainedLog> recentLogs = List.of();
+  private List<RetainedLog> settledLogs = List.of();
+
   private boolean isStarted;
   private boolean hasCoveredProviders;
   private boolean hasFoundUnknownExtent;
@@ -84,8 +92,16 @@ public final class Inventory {
 
   public void start() {
     isStarted = true;
+    recentLogs = host.listWrittenLogs();
+    settleLogs();
     countExtentsByNode();
     table.getNodes().forEach(this::verifyNode);
+  }
+
+  /** Makes listings expect the log as of the previous call, which should be a second ago. */
+  public void settleLogs() {
+    settledLogs = recentLogs;
+    recentLogs = host.listWrittenLogs();
   }
 
   /** Returns whether enough nodes were listed to rule out an empty or outdated directory. */
@@ -141,10 +157,10 @@ public final class Inventory {
     ListingState state = getState(node);
     state.isListing = true;
     state.lastListingNanos = table.nanoTime();
-    var labels = keys.getLabels(node.getProvider());
+
     var inspection = backup == null ? null : backup.prepareInspection(node);
-    new ListingCheck(table, host, labels, node, inspection, outcome -> handleOutcome(node, outcome))
-        .start();
+    new ListingCheck(table, host, keys, node, inspection, outcome -> handleOutcome(node, outcome))
+        .start(settledLogs);
   }
 
   private void handleOutcome(StorageNode node, ListingCheck.Outcome outcome) {
@@ -257,7 +273,7 @@ public final class Inventory {
                     || !node.isVerified()
                     || node.lacksArray(name.counter());
           }
-          if (isDegraded) {
+          if (isDegraded && !host.isSuperseded(name.counter())) {
             degradedCounters.add(name.counter());
           }
         });

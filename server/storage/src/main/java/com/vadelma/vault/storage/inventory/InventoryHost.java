@@ -1,6 +1,7 @@
 package com.vadelma.vault.storage.inventory;
 
 import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,4 +29,14 @@ public interface InventoryHost {
 
   /** Returns the unreleased log extents. */
   List<LogExtent> listLogExtents();
+
+  /** Returns the log extents that have committed batches. */
+  default List<RetainedLog> listWrittenLogs() {
+    return List.of();
+  }
+
+  /** Returns whether an extent has been replaced, and is stored only for its damaged slots. */
+  default boolean isSuperseded(long counter) {
+    return false;
+  }
 }

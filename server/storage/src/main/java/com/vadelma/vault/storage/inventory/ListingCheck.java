@@ -3,11 +3,14 @@ package com.vadelma.vault.storage.inventory;
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
+import com.vadelma.vault.storage.arrays.ExtentKeys;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.StorageNode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +46,7 @@ final class ListingCheck {
   /**
    * The node holds nothing newer than the directory.
    *
-   * @param lackedCounters the finished arrays of which it lacks items
+   * @param lackedCounters the finished arrays and log extents of which it lacks items
    * @param orphans the extents that the directory has released
    */
   record Consistent(long incarnation, LongSet lackedCounters, List<ExtentId> orphans)
@@ -50,6 +54,7 @@ final class ListingCheck {
 
   private final NodeTable table;
   private final InventoryHost host;
+  private final ExtentKeys keys;
   private final ArrayLabels labels;
   private final StorageNode node;
   private final BackupInspector.@Nullable Inspection backupInspection;
@@ -58,23 +63,39 @@ final class ListingCheck {
   /** Taken before the request, because a listing may overtake the puts of a later array. */
   private final List<StoredArray> expectedArrays = new ArrayList<>();
 
+  /** The log extents whose closing shares the node should have. */
+  private final List<RetainedLog> expectedLogs = new ArrayList<>();
+
   ListingCheck(
       NodeTable table,
       InventoryHost host,
-      ArrayLabels labels,
+      ExtentKeys keys,
       StorageNode node,
       BackupInspector.@Nullable Inspection backupInspection,
       Consumer<Outcome> onComplete) {
     this.backupInspection = backupInspection;
     this.table = table;
     this.host = host;
-    this.labels = labels;
+    this.keys = keys;
+    labels = keys.getLabels(node.getProvider());
     this.node = node;
     this.onComplete = onComplete;
   }
 
-  void start() {
+  /** The node must have received or missed all puts of {@code logs} by now. */
+  void start(List<RetainedLog> logs) {
     Integer nodeId = node.getId();
+    for (RetainedLog log : logs) {
+      LogExtent extent = log.extent();
+      if (!extent.layouts().get(node.getProvider()).nodeIds().contains(nodeId)) {
+        continue;
+      }
+      if (extent.closingProvider() == node.getProvider()) {
+        expectedLogs.add(log);
+      } else {
+        expectedArrays.add(extent.getPadArray(node.getProvider()));
+      }
+    }
     host.forEachArray(
         array -> {
           if (array.provider() == node.getProvider() && array.layout().nodeIds().contains(nodeId)) {
@@ -98,7 +119,7 @@ final class ListingCheck {
     int count = Math.min(listing.extents().size(), node.getExtentCount() + MAX_SURPLUS_EXTENTS);
     List<ExtentSummary> summaries = listing.extents().subList(0, count);
     long[] ids = decodeLabels(summaries.stream().map(ExtentSummary::extent).toList());
-    Map<ExtentId, Integer> itemCounts = new HashMap<>();
+    Map<ExtentId, ExtentSummary> summaryById = new HashMap<>();
     List<ExtentId> orphans = new ArrayList<>();
     @Nullable ExtentSummary unknown = null;
     for (int index = 0; index < count; index++) {
@@ -112,14 +133,19 @@ final class ListingCheck {
         unknown =
             unknown != null && unknown.shareCount() >= summary.shareCount() ? unknown : summary;
       } else if (host.isReferenced(id.epoch(), id.counter())) {
-        itemCounts.put(id, summary.shareCount());
+        summaryById.put(id, summary);
       } else {
         orphans.add(id);
       }
     }
     var outcome =
-        new Consistent(listing.state().incarnation(), findLackedArrays(itemCounts), orphans);
-    Runnable checkBackup = () -> inspectBackup(summaries, ids, outcome);
+        new Consistent(listing.state().incarnation(), findLackedArrays(summaryById), orphans);
+    Runnable checkBackup =
+        () ->
+            checkBatches(
+                summaryById,
+                outcome.lackedCounters(),
+                () -> inspectBackup(summaries, ids, outcome));
     if (unknown == null) {
       checkBackup.run();
     } else {
@@ -144,17 +170,61 @@ final class ListingCheck {
                 }));
   }
 
-  private LongSet findLackedArrays(Map<ExtentId, Integer> itemCounts) {
+  private LongSet findLackedArrays(Map<ExtentId, ExtentSummary> summaryById) {
     LongSet lackedCounters = new LongOpenHashSet();
     for (StoredArray array : expectedArrays) {
       ExtentName name = array.name();
       Layout layout = array.layout();
       int expectedCount = array.slotCount() / (StoredArray.ITEM_SLOTS * layout.width());
-      if (itemCounts.getOrDefault(new ExtentId(name.epoch(), name.counter()), 0) < expectedCount) {
+      ExtentSummary summary = summaryById.get(new ExtentId(name.epoch(), name.counter()));
+      if (summary == null || summary.shareCount() < expectedCount) {
         lackedCounters.add(name.counter());
       }
     }
     return lackedCounters;
+  }
+
+  /**
+   * Adds the log extents of which the node lacks a batch. A count cannot show that, since the node
+   * may also hold batches that never committed, or that are newer than the expected ones. A new
+   * leader waits for the first listings, so only later ones ask for labels.
+   */
+  private void checkBatches(
+      Map<ExtentId, ExtentSummary> summaryById, LongSet lackedCounters, Runnable onChecked) {
+    while (!expectedLogs.isEmpty()) {
+      RetainedLog log = expectedLogs.removeLast();
+      ExtentName name = log.extent().name();
+      ExtentSummary summary = summaryById.get(new ExtentId(name.epoch(), name.counter()));
+      List<Label> batches = keys.computeBatchLabels(log);
+      if (summary == null || summary.shareCount() < batches.size()) {
+        lackedCounters.add(name.counter());
+      } else if (summary.labelDigest() != computeDigest(batches) && node.isVerified()) {
+        table.sendRequest(
+            node,
+            new Request.ListLabels(summary.extent()),
+            0,
+            response -> {
+              if (response instanceof Response.Labels items) {
+                if (!Set.copyOf(items.labels()).containsAll(batches)) {
+                  lackedCounters.add(name.counter());
+                }
+                checkBatches(summaryById, lackedCounters, onChecked);
+              } else {
+                onComplete.accept(new Failed());
+              }
+            });
+        return;
+      }
+    }
+    onChecked.run();
+  }
+
+  private static long computeDigest(List<Label> items) {
+    long digest = 0;
+    for (Label item : items) {
+      digest = item.toggleInDigest(digest);
+    }
+    return digest;
   }
 
   private void requestProof(Label extent, Runnable onInvented) {

@@ -113,7 +113,7 @@ public final class StorageNode {
     this.extentCount = extentCount;
   }
 
-  /** Returns whether the latest listing lacked items of the finished array {@code counter}. */
+  /** Returns whether the latest listing lacked items of the array or log extent {@code counter}. */
   public boolean lacksArray(long counter) {
     return lackedCounters.contains(counter);
   }

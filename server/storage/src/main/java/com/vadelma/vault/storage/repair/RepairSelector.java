@@ -74,7 +74,9 @@ public final class RepairSelector {
           long counter = array.name().counter();
           storedCounters.add(counter);
           Layout target = health.selectStripeLayout(array.provider());
-          if (target != null && target.width() != array.layout().width()) {
+          if (target != null
+              && target.width() != array.layout().width()
+              && !host.isSuperseded(counter)) {
             misplacedCounters.add(counter);
           }
           scanLayout(counter, array.layout());
@@ -91,6 +93,9 @@ public final class RepairSelector {
   }
 
   private void scanLayout(long counter, Layout layout) {
+    if (host.isSuperseded(counter)) {
+      return;
+    }
     for (int column = 0; column < layout.nodeIds().size(); column++) {
       StorageNode node = table.findNode(layout, column);
       if (node == null || !node.isEligible()) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ArrayLabels;
-import com.vadelma.vault.directory.damage.DamagedSlot;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;
@@ -52,10 +51,10 @@ final class InventoryChecker {
     }
   }
 
-  /** Runs until each column of each array is complete. {@code LogRepairTest} covers the log. */
+  /** Runs until each column of each array and log extent is complete. */
   void waitForRedundancy() {
     for (int seconds = 0; ; seconds++) {
-      Optional<String> incompleteColumn = findIncompleteColumn(false);
+      Optional<String> incompleteColumn = findIncompleteColumn();
       if (incompleteColumn.isEmpty()) {
         return;
       }
@@ -80,12 +79,12 @@ final class InventoryChecker {
   }
 
   /** Describes a column of a referenced extent that lacks an item, if there is one. */
-  Optional<String> findIncompleteColumn(boolean includesLog) {
+  Optional<String> findIncompleteColumn() {
     var listings = new HashMap<Integer, Map<ExtentChecker.DecodedLabel, Integer>>();
     ShardDirectory directory = cluster.getCommittedDirectory();
     var parts = new ArrayList<ExpectedPart>();
     directory.forEachArray(array -> parts.add(ExpectedPart.of(array)));
-    for (RetainedLog log : includesLog ? directory.listRetainedLogs() : List.<RetainedLog>of()) {
+    for (RetainedLog log : directory.listWrittenLogs()) {
       LogExtent extent = log.extent();
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
         parts.add(
@@ -96,9 +95,7 @@ final class InventoryChecker {
       }
     }
     // An extent that is kept for a damaged slot outlives its repair.
-    for (DamagedSlot damaged : directory.listDamagedSlots()) {
-      parts.removeIf(part -> part.name().counter() == damaged.slot().counter());
-    }
+    parts.removeIf(part -> directory.getDamage().isSuperseded(part.name().counter()));
     for (ExpectedPart part : parts) {
       var id =
           new ExtentChecker.DecodedLabel(

@@ -298,7 +298,7 @@ public final class ObliviousSimulation {
    * and survive the loss of all gateways' memory.
    */
   private void runLastingFault() {
-    boolean isRedundant = inventory.findIncompleteColumn(true).isEmpty();
+    boolean isRedundant = inventory.findIncompleteColumn().isEmpty();
     SimulatedClients earlierClients = clients;
     clients = new SimulatedClients(cluster, recorder, "last-r");
     clients.startClients();

@@ -12,7 +12,6 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.simulation.Scenario;
 import com.vadelma.vault.simulation.SimulatedClients;
-import com.vadelma.vault.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class LogRepairTest {
@@ -21,7 +20,6 @@ class LogRepairTest {
   private boolean losesBatches = true;
 
   @Test
-  @ExpectedFailure(issue = "N-unrepaired-log", message = "an incomplete column")
   void idleShardRepairsLogBatchesThatLackACopy() {
     var scenario =
         new Scenario(
@@ -44,7 +42,7 @@ class LogRepairTest {
     cluster.log.electLeader();
     cluster.events.runFor(SECONDS.toNanos(60));
 
-    assertThat(new InventoryChecker(cluster).findIncompleteColumn(true))
+    assertThat(new InventoryChecker(cluster).findIncompleteColumn())
         .as("an incomplete column")
         .isEmpty();
   }
