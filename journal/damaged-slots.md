@@ -46,9 +46,29 @@ log entry are equal until the array is deleted, except that a retry names the wi
 
 Two older tests held a job back by reporting its slots as missing. They now reject its gets. A third checked that a job waits for bad slots; it now fills the table first.
 
+## A provider's total loss
+
+The first table had an entry per slot, and at most 4,096 in 64 extents. A wiped or rolled-back provider [stopped the shard](bugs/N-provider-loss-stops-shard.md).
+On a full shard that loss has up to 25 million slots, and gives each of 9.7 million blocks a reference. The sizes below are calculated.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| State | Three bitmaps per extent: missing, returned, abandoned | One flag per array: a job must still tell the slots that it has read from those that it has not. |
+| The limit | 64 extents and 6 per closing partition | None: a provider that forges every new array would add references and kept log extents without end. |
+| References | 16 bytes each, in immutable pages of 64 blocks: 155 MB | The tree of records took about 1.5 GB, and each checkpoint copied it on the shard thread. |
+| A job's bad sources in `Finish` | A bitmap as long as the output, present if any input slot was bad | A list: 1.5 MB for one level 2 job |
+| The padding of `Finish` | The bound that also sizes arrays, for two references per step of the window. A log cell counts as 64 slots. | The damaged slots plus 64 showed when one job evicted more small records of a bad cell. To derive the references in the directory fails: a job, a round and a refill can get different results for one slot. |
+| New pads | A pad array with a missing slot gets an extra job at once, and no closing job is planned before that. | To go on binding loses acknowledged stores for a whole pad cycle, 30 minutes on a full shard. To draw another bucket lets a provider confine new blocks to the partitions that it spares, and then recognize their fetches. |
+| Corrections in memory | At most 16,384, or N/64 | All: 10 GB. Only those of real slots: the pace of the retries would show how many are real. |
+| Retries | A random range of 1,024 positions in each of 64 random extents, continued while slots return | A range of ranks: the low ones are live. A cursor: each new leader would start it again. |
+| Abandoned slots | A block that lacks one keeps a single reference through all steps. | To carry it in `Finish` needs padding for ever. |
+| Health | `status` counts the blocks that lack a slot, and no extent that is only kept | To count slots left a cluster unhealthy after all its records were overwritten. |
+
+The cost: a provider that withholds everything for a minute used to stall the shard, which was whole at once afterwards. Now its arrays are replaced with zeros meanwhile, and the records return in
+batches. On a full shard that is 64 batches or more, of 8 minutes each at 13,125 operations/s. The guarantee that lost records can be overwritten leaves no choice without an operator's switch.
+
 ## What remains
 
-- Nothing proposes `ABANDONED`. A slot that never returns keeps its extent, and so delays erasure and key retirement, even if it was a dummy slot.
-- A read with more than 4,096 bad slots, such as that of a lost array of a large shard, still stalls the shard until its provider returns them.
-- A log cell can hold parts of many small blocks. `Finish` is padded to the damaged slots plus 64 references, so the size of the backup shows when one job evicts more such blocks than that.
+- A store whose block is evicted between a pad provider's loss and the first round that meets it is lost with the older records. The nodes' listings could close that gap.
+- `Finish` exceeds its padding if its evicted blocks lack more than two slots on average, which takes repeated losses.
 - A client that reacts to `page_unreadable` changes the volumes. The exact test's client does not.

@@ -39,7 +39,7 @@ eviction period a level 2 array needs about 290,000 slots (calculated), which is
 | Blocks of a shard | 2^26: 67 GB, 26 million typical records, or 4,031 of 16 MiB | A write's result is `REJECTED` |
 | Ciphertext of a record | 32 MiB less one byte | The same |
 | `dummy_ratio` | 0.25 to 4 | `Create` is rejected |
-| Damage | 4,096 slots in 64 extents | `SetDamage` is rejected |
+| Damage | 64 extents and 6 per closing partition, up to 2,048 | `SetDamage` is rejected |
 
 One run grew an empty shard to 4,031 records of 16 MiB, with T = N/10 and two refreshes. With `dummy_ratio` 1.5 and 4, the largest array had 250,176 of 524,288 slots,
 at least 3,034 handles stayed free, and nothing overflowed.

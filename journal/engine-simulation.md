@@ -40,7 +40,7 @@ queue kept its put's bytes, and every node had a disk image. Now the disk keeps 
 | Replicas' checkpoints differed | No bug: the order of a hash table's rows depends on its history. The checker compares records, and a histogram of the bytes. |
 | An overwritten record was unreadable again after a permanent loss of slots | No bug: a lost dummy slot shows only when it is read, and a later block had bound it as its pad. So a loss at a pad provider can affect records that are stored up to one pad cycle after it. The run now waits for that cycle before it overwrites. |
 | Seed 35 put 12 GB in 35 s, and exceeded the run's limit | No livelock: it took 220,000 steps at the usual 56 KB, for 20,000 missed blocks. A read-back of 714 records leaves blocks waiting for a second, which raises the rounds' size for 30 s, and a new leader inherits that size. The rounds averaged 197 steps. **This cost of constant rounds is open.** The limit is now 4 GB and 100 KB per step instead of 12 GB, which is stricter below 80,000 steps. CI went from 36 seeds to 21 for its CPU time, so it no longer has that seed. |
-| An idle shard left a log extent without one column, in the first run that checked repair | [An open bug](bugs/N-unrepaired-log.md). The seeds wait only for the arrays' repair until it is fixed. I first blamed a damaged slot that kept the extent, but the seed had none. |
+| An idle shard left a log extent without one column, in the first run that checked repair | [A bug](bugs/N-unrepaired-log.md), since fixed. I first blamed a damaged slot that kept the extent, but the seed had none. |
 
 ## Not covered
 

@@ -14,9 +14,7 @@ These are known from reading the code, and none was reproduced.
 
 These are known from reading, or from the simulation's counts:
 
-- Nothing gives up a slot that never returns, so it delays an erasure, a drain or a key's retirement without end.
-- The size of a job's log entry can show in the backup that over 64 of its evicted blocks lack a slot.
-- A node that lost its disk while it held only log extents is not noticed.
+- The size of a job's log entry can show in the backup that its evicted blocks lack more than two slots on average.
 - A provider with six nodes, of which two are dead, takes no writes.
 - From 11 machines per provider, a gateway counts as cut off unless nine nodes reply, although arrays need five. That only blocks `safe-to-stop` for gateways.
 - An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.

@@ -12,7 +12,6 @@ import com.vadelma.vault.engine.records.OperationTracker;
 import com.vadelma.vault.engine.rounds.Rounds;
 import com.vadelma.vault.shard.api.EngineStatus;
 import com.vadelma.vault.shard.api.EngineStatus.KeptExtent;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Reports the state of one leader's rounds and jobs. It influences neither. */
@@ -94,7 +93,15 @@ final class EngineMonitor {
         / Math.max(1, job.deadline() - job.dueClock());
   }
 
-private List<KeptExtent> listKeptExtents() {
-return directory.getDamage().listExtents().stream().filter(DamagedExtent::isKept).map(extent -> new KeptExtent(extent.counter(), extent.provider(), extent.missingCount() + extent.returnedCount())).toList();
-}
+  private List<KeptExtent> listKeptExtents() {
+    return directory.getDamage().listExtents().stream()
+        .filter(DamagedExtent::isKept)
+        .map(
+            extent ->
+                new KeptExtent(
+                    extent.counter(),
+                    extent.provider(),
+                    extent.missingCount() + extent.returnedCount()))
+        .toList();
+  }
 }

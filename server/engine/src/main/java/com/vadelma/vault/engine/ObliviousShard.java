@@ -133,7 +133,7 @@ public final class ObliviousShard implements Shard {
         directory.getRecordCount(),
         directory.getBodyBytes(),
         directory.getStoredSlotCount(),
-countUnreadableBlocks() + (int) directory.getPlaceholderCount(),
+        countUnreadableBlocks() + (int) directory.getPlaceholderCount(),
         findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
             0, countStripedExtents(), MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
@@ -141,7 +141,6 @@ countUnreadableBlocks() + (int) directory.getPlaceholderCount(),
             directory.getOldestPlannedCounter(), directory.getCounterAtLastUse()),
         leader == null ? null : leader.getStatus());
   }
-
 
   private long countStripedExtents() {
     long[] count = {0};
@@ -152,7 +151,6 @@ countUnreadableBlocks() + (int) directory.getPlaceholderCount(),
             .count();
   }
 
-  
   /** An evicted block can be in both counts, so the result is at least half the true count. */
   private int countUnreadableBlocks() {
     return (int)

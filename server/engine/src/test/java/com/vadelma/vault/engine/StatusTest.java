@@ -119,7 +119,9 @@ class StatusTest {
     fixture.runUntil(() -> !getLeaderStatus().engine().refreshing());
 
     assertThat(fixture.getCount(Counter.REFRESHES)).isOne();
-    assertThat(fixture.getStatus().quarantinedPages()).as("blocks that lack those dummy slots").isZero();
+    assertThat(fixture.getStatus().quarantinedPages())
+        .as("blocks that lack those dummy slots")
+        .isZero();
     assertThat(getLeaderStatus().engine().keptExtents())
         .containsExactly(new KeptExtent(arrays.getFirst().name().counter(), 1, 2));
   }
