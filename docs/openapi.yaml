@@ -324,6 +324,7 @@ paths:
                   zones: {type: array, items: {type: object}}
                   problems: {type: array, items: {type: string}}
                   gateways: {type: array, items: {type: object}}
+                  workers: {type: array, items: {type: object}}
                   shards: {type: array, items: {type: object}}
                   nodes: {type: array, items: {type: object}}
                   membership: {$ref: "#/components/schemas/Membership"}

@@ -29,6 +29,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Permutations, pads and the record cipher](engine-ciphers.md)
 - [The CPU time of jobs and rounds](job-and-round-cost.md)
 - [Planning and running jobs](engine-jobs.md)
+- [Running jobs on workers](workers.md)
 - [Erasure, key rotation, repair and full providers](engine-refresh.md)
 - [Pacing jobs, and the steps that unblock requests](engine-pacing.md)
 - [Continuing without bad slots](damaged-slots.md)

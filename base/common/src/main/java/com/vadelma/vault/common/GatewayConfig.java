@@ -1,5 +1,7 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     size of the shards that the gateway leads
  * @param keyringFile read and written through {@code keyWrapping}
  * @param postgresqlDirectory holds {@code NAME.json} for each POSTGRESQL member
+ * @param role null for an ordinary gateway
  */
 public record GatewayConfig(
     int formatVersion,
@@ -34,7 +37,8 @@ public record GatewayConfig(
     Path keyringFile,
     KeyWrapping keyWrapping,
     Path credentialsFile,
-    Path postgresqlDirectory) {
+    Path postgresqlDirectory,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Role role) {
   public static final int FORMAT_VERSION = 3;
   public static final String FILE_NAME = "gateway.json";
   public static final int MAX_SHARD_COUNT = 1024;
@@ -44,6 +48,15 @@ public record GatewayConfig(
 
   /** Earlier versions hold {@link #MIN_DEFAULT_CACHE_MIB} if the topology has no value. */
   private static final int FIRST_VERSION_WITH_OPTIONAL_CACHE = 3;
+
+  /** What the process does. */
+  public enum Role {
+    @JsonProperty("gateway")
+    GATEWAY,
+    /** Runs only jobs, and listens only on {@code forwardPort}. */
+    @JsonProperty("worker")
+    WORKER
+  }
 
   public GatewayConfig {
     if (formatVersion < FIRST_VERSION_WITH_OPTIONAL_CACHE

@@ -16,19 +16,32 @@ import org.jspecify.annotations.Nullable;
  * @param nonVotingGateways the names of the drained gateways, which count towards no majority
  * @param learnerGateways the names of the gateways that may hold replicas, but do not vote on the
  *     cluster's documents, because their zone has enough votes or they are draining
+ * @param workers they hold no shard and have no vote, so {@code gateways} does not list them
  */
 public record Membership(
     long version,
     List<GatewayMember> gateways,
     List<StorageMember> nodes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> nonVotingGateways,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> learnerGateways) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> learnerGateways,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WorkerMember> workers) {
   public static final int PROVIDER_COUNT = 4;
 
-  /** The JSON omits {@code nonVotingGateways} and {@code learnerGateways} if they are empty. */
+  /** The JSON omits the last three lists if they are empty. */
   public Membership {
     nonVotingGateways = Objects.requireNonNullElse(nonVotingGateways, List.of());
     learnerGateways = Objects.requireNonNullElse(learnerGateways, List.of());
+    workers = Objects.requireNonNullElse(workers, List.of());
+  }
+
+  /** Creates a membership without workers. */
+  public Membership(
+      long version,
+      List<GatewayMember> gateways,
+      List<StorageMember> nodes,
+      List<String> nonVotingGateways,
+      List<String> learnerGateways) {
+    this(version, gateways, nodes, nonVotingGateways, learnerGateways, List.of());
   }
 
   /** Creates a membership without learners. */
@@ -76,6 +89,14 @@ public record Membership(
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
+  public Optional<WorkerMember> findWorker(String name) {
+    return workers.stream().filter(worker -> worker.name().equals(name)).findFirst();
+  }
+
+  public boolean hasGatewayOrWorker(String name) {
+    return hasGateway(name) || findWorker(name).isPresent();
+  }
+
   public boolean hasGateway(String name) {
     return findGateway(name).isPresent();
   }
@@ -109,6 +130,7 @@ public record Membership(
               .formatted(
                   gateway.host(), gateway.httpPort(), gateway.forwardPort(), gateway.raftPort()));
     }
+    workers.forEach(worker -> addresses.put(worker.name(), worker.host() + ":" + worker.port()));
     nodes.forEach(node -> addresses.put(node.name(), node.host() + ":" + node.port()));
     return addresses;
   }
@@ -143,6 +165,19 @@ public record Membership(
     public GatewayMember(
         String name, String host, int httpPort, int forwardPort, int raftPort, boolean draining) {
       this(name, host, httpPort, forwardPort, raftPort, draining, null);
+    }
+  }
+
+  /**
+   * A process that runs only jobs. It has a gateway's keys and kind of certificate.
+   *
+   * @param port takes the connections of gateways
+   * @param draining whether it gets no new jobs
+   */
+  public record WorkerMember(String name, String host, int port, boolean draining) {
+    /** Returns its address in the form with which gateways connect to each other. */
+    public GatewayMember toPeer() {
+      return new GatewayMember(name, host, port, port, port, draining);
     }
   }
 

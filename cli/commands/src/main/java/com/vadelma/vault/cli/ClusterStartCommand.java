@@ -33,6 +33,12 @@ final class ClusterStartCommand implements Callable<Integer> {
   private @Nullable Integer gatewayCount;
 
   @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Processes that run only the oblivious engine's jobs (default: 0).")
+  private @Nullable Integer workerCount;
+
+  @Option(
       names = "--zones",
       paramLabel = "N",
       description =
@@ -58,7 +64,8 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      description = "First of 3 ports per gateway and 1 per node (default: a free range).")
+      description =
+          "First of 3 ports per gateway and 1 per worker or node (default: a free range).")
   private @Nullable Integer basePort;
 
   @Option(
@@ -107,6 +114,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     LocalClusterOptions options =
         new LocalClusterOptions()
             .setGatewayCount(gatewayCount)
+            .setWorkerCount(workerCount)
             .setZoneCount(zoneCount)
             .setNodesPerProvider(nodesPerProvider)
             .setCacheMib(cacheMib)

@@ -34,7 +34,7 @@ final class InitCommand implements Callable<Integer> {
         3. Run 'vadelma gateway BUNDLE' or 'vadelma provider BUNDLE' there.
         4. Run 'vadelma status --cluster %s'.
         """,
-        topology.gateways().size(),
+        topology.listServingGateways().size(),
         topology.nodes().size(),
         deployment.getDirectory(),
         deployment.getBundleDirectory(""),

@@ -261,6 +261,9 @@ final class MembershipCommand {
                             ? " still votes, until all gateways are upgraded and a majority of the"
                                 + " others runs"
                             : " holds " + each.replicaCount() + " replicas")));
+    report.workers().stream()
+        .filter(worker -> worker.draining() && !worker.drained())
+        .forEach(worker -> moves.add(worker.name() + " still runs jobs"));
     long unbalancedCount = report.shards().stream().filter(shard -> !shard.balanced()).count();
     if (unbalancedCount > 0) {
       moves.add(unbalancedCount + " shards are not yet on their gateways");

@@ -53,7 +53,11 @@ final class RecoverCommand implements Callable<Integer>, GatewayRecovery.Listene
   public Integer call() throws IOException {
     var options =
         new GatewayRecovery.Options(shards, replacesState, acceptsDamage, acceptsEmptyShard);
-    List<GatewayConfig> configs = bundles.stream().map(GatewayConfig::load).toList();
+    List<GatewayConfig> configs =
+        bundles.stream()
+            .map(GatewayConfig::load)
+            .filter(config -> config.role() != GatewayConfig.Role.WORKER)
+            .toList();
     System.err.println("Reading the backups...");
     GatewayRecovery.recoverGateways(configs, options, this);
     System.out.println("Start the gateways once every one of them has been recovered.");

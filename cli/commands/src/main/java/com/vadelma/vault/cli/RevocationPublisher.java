@@ -33,7 +33,7 @@ final class RevocationPublisher implements AutoCloseable {
     this.deployment = deployment;
     ClientConfig cluster = ClientConfig.readClusterFile(deployment.getClusterFile());
     List<URI> urls =
-        deployment.readTopology().gateways().stream()
+        deployment.readTopology().listServingGateways().stream()
             .filter(gateway -> !exposedNames.contains(gateway.name()))
             .map(gateway -> URI.create(gateway.formatUrl()))
             .toList();

@@ -33,6 +33,13 @@ final class StatusFormat {
             List.of("GATEWAY", "STATE", "REPLICAS", "LEADS", "CERTIFICATE EXPIRES", "VERSION"),
             report.gateways(),
             StatusFormat::listGatewayCells));
+    if (!report.workers().isEmpty()) {
+      lines.add(
+          formatTable(
+              List.of("WORKER", "STATE", "JOBS", "FINISHED", "CERTIFICATE EXPIRES", "VERSION"),
+              report.workers(),
+              StatusFormat::listWorkerCells));
+    }
     lines.add(
         formatTable(
             List.of(
@@ -105,6 +112,20 @@ final class StatusFormat {
         gateway.leaderCount(),
         Objects.toString(gateway.certificateExpiry(), "-"),
         Objects.toString(gateway.version(), "-"));
+  }
+
+  private static List<Object> listWorkerCells(ClusterReport.WorkerReport worker) {
+    String drain = formatDrain(worker.draining(), worker.drained());
+    var status = worker.status();
+    return status == null
+        ? List.of(worker.name(), "down" + drain, "-", "-", "-", "-")
+        : List.of(
+            worker.name(),
+            "up" + drain,
+            status.runningJobCount(),
+            status.finishedJobCount(),
+            status.certificateExpiry(),
+            status.version());
   }
 
   private static List<Object> listShardCells(ShardReport shard) {

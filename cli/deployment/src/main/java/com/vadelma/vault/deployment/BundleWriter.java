@@ -3,6 +3,7 @@ package com.vadelma.vault.deployment;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
@@ -56,6 +57,12 @@ final class BundleWriter {
 
   /** Writes the bundles and returns their description. */
   ClusterFile writeBundles() throws IOException {
+    if (settings.engine() == ShardSettings.Engine.PAGED
+        && topology.gateways().stream().anyMatch(Topology.Gateway::hasWorkerRole)) {
+      throw new ConfigException(
+          "the paged engine has no jobs for workers; remove them, or create the cluster with"
+              + " engine=oblivious");
+    }
     for (var entry : listCertificateHosts().entrySet()) {
       writeTlsFiles(entry.getKey(), entry.getValue());
     }
@@ -71,7 +78,7 @@ final class BundleWriter {
       revocations.writeDurably(deployment.getCaFile().resolveSibling(RevocationList.FILE_NAME));
     }
     return new ClusterFile(
-        topology.gateways().stream().map(Topology.Gateway::formatUrl).toList(),
+        topology.listServingGateways().stream().map(Topology.Gateway::formatUrl).toList(),
         deployment.getCaFile(),
         deployment.getTokenFile(),
         nodes);
@@ -206,7 +213,7 @@ final class BundleWriter {
     }
     return new ClusterFile.Node(
         gateway.name(),
-        "gateway",
+        gateway.hasWorkerRole() ? "worker" : "gateway",
         null,
         getPidFile(gateway.name()),
         GatewayConfig.load(bundle).dataDirectory(),
@@ -246,7 +253,8 @@ final class BundleWriter {
         Path.of(Deployment.KEYRING_FILE),
         wrapping,
         Path.of(Deployment.CREDENTIALS_FILE),
-        POSTGRESQL_DIRECTORY);
+        POSTGRESQL_DIRECTORY,
+        gateway.hasWorkerRole() ? GatewayConfig.Role.WORKER : null);
   }
 
   private static Path resolveDirectory(@Nullable String configured, String nodeName, String kind) {

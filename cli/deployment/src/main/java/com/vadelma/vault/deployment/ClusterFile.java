@@ -12,12 +12,12 @@ public record ClusterFile(List<String> gatewayUrls, Path caFile, Path tokenFile,
   public static final String FILE_NAME = "cluster.json";
 
   /**
-   * A gateway or provider process.
+   * A gateway, worker or provider process.
    *
-   * @param role "gateway" or "provider"
-   * @param provider null for a gateway
+   * @param role "gateway", "worker" or "provider"
+   * @param provider null for a gateway or worker
    * @param pidFile exists only in a local cluster
-   * @param port the client API of a gateway, or the port of a provider node
+   * @param port the client API of a gateway, or the port of another node
    * @param zone that of a gateway, if it has one
    */
   public record Node(
@@ -32,7 +32,7 @@ public record ClusterFile(List<String> gatewayUrls, Path caFile, Path tokenFile,
       int port,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
     public boolean hasGatewayRole() {
-      return provider == null;
+      return role.equals("gateway");
     }
   }
 

@@ -194,7 +194,9 @@ public final class Deployment {
     }
     getRevocations().revokeRemovedMembers(state.membership(), committed);
     writeStateDurably(state.withCommittedMembership(committed));
-    for (String name : committed.listGatewayNames()) {
+    var names = new LinkedHashSet<>(committed.listGatewayNames());
+    committed.workers().forEach(worker -> names.add(worker.name()));
+    for (String name : names) {
       if (Files.isDirectory(getBundleDirectory(name))) {
         BundleWriter.updateMembership(getBundleDirectory(name), committed, readState().clusterId());
       }

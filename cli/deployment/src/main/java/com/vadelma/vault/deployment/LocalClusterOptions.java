@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalClusterOptions {
   @Nullable Integer gatewayCount;
+  @Nullable Integer workerCount;
   @Nullable Integer zoneCount;
   @Nullable Integer nodesPerProvider;
   @Nullable Integer shardCount;
@@ -39,6 +40,12 @@ public final class LocalClusterOptions {
   /** Default 3. Gateways are named g0, g1 and so on. */
   public LocalClusterOptions setGatewayCount(@Nullable Integer count) {
     gatewayCount = count;
+    return this;
+  }
+
+  /** Default 0. Workers are named w0, w1 and so on. */
+  public LocalClusterOptions setWorkerCount(@Nullable Integer count) {
+    workerCount = count;
     return this;
   }
 

@@ -3,6 +3,7 @@ package com.vadelma.vault.deployment;
 import static java.util.Objects.requireNonNullElse;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.GatewayConfig.Role;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.PostgresqlConnection;
 import java.io.IOException;
@@ -37,7 +38,15 @@ public final class LocalTopology {
         "../../data/" + name,
         "../../audit/" + name,
         null,
+        null,
         null);
+  }
+
+  /** Describes a local worker. */
+  public static Topology.Gateway createWorker(String name, int port) {
+    String dataDirectory = "../../data/" + name;
+    return new Topology.Gateway(
+        name, HOST, port, null, null, null, null, dataDirectory, null, null, null, Role.WORKER);
   }
 
   /** Describes a local provider node, which counts as a machine of its own. */
@@ -72,7 +81,15 @@ public final class LocalTopology {
         checkCount(
             "--nodes-per-provider",
             requireNonNullElse(options.nodesPerProvider, DEFAULT_NODES_PER_PROVIDER));
-    int portCount = PORTS_PER_GATEWAY * gatewayCount + Membership.PROVIDER_COUNT * nodesPerProvider;
+    int workerCount = requireNonNullElse(options.workerCount, 0);
+    if (workerCount < 0 || workerCount > MAX_COUNT) {
+      throw new ConfigException(
+          "--workers is %d; give a value from 0 to %d".formatted(workerCount, MAX_COUNT));
+    }
+    int portCount =
+        PORTS_PER_GATEWAY * gatewayCount
+            + workerCount
+            + Membership.PROVIDER_COUNT * nodesPerProvider;
     int basePort = options.basePort == null ? FreePorts.findRange(portCount) : options.basePort;
     var gateways = new ArrayList<Topology.Gateway>();
     for (int index = 0; index < gatewayCount; index++) {
@@ -91,6 +108,9 @@ public final class LocalTopology {
         nodes.add(createNode("p" + provider + "-n" + index, provider, nextPort++));
       }
     }
+    for (int index = 0; index < workerCount; index++) {
+      gateways.add(createWorker("w" + index, nextPort++));
+    }
     var topology = new Topology(null, null, null, null, null, null, gateways, nodes);
     return options.topologyEditor.apply(applyOptions(topology, options));
   }
@@ -98,7 +118,10 @@ public final class LocalTopology {
   /** Returns the topology of a reopened cluster; refuses options that would change its members. */
   static Topology updateTopology(Topology topology, LocalClusterOptions options) {
 
-    checkUnchanged("--gateways", options.gatewayCount, topology.gateways().size());
+    int gatewayCount = topology.listServingGateways().size();
+    checkUnchanged("--gateways", options.gatewayCount, gatewayCount);
+    checkUnchanged(
+        "--workers", options.workerCount, topology.gateways().size() - (long) gatewayCount);
     int zoneCount = topology.toZoneLayout().groupGatewaysByZone().size();
     if (options.zoneCount != null && options.zoneCount != zoneCount) {
       throw new ConfigException(

@@ -20,6 +20,7 @@ final class NodeCommandLine {
   private static final int GATEWAY_MEMORY_PERCENT = 40;
   private static final int PROVIDER_MEMORY_PERCENT = 25;
   private static final int MAX_GATEWAY_HEAP_MIB = 2048;
+  private static final int MAX_WORKER_HEAP_MIB = 1024;
   private static final int MAX_PROVIDER_HEAP_MIB = 2048;
   private static final int MAX_PROVIDER_YOUNG_GENERATION_MIB = 128;
   private static final int MIN_HEAP_MIB = 256;
@@ -30,6 +31,9 @@ final class NodeCommandLine {
 
   static List<String> buildCommand(
       ClusterFile cluster, ClusterFile.Node node, LocalClusterOptions options) throws IOException {
+    // A worker is the gateway's program with another bundle.
+    boolean isGateway = node.provider() == null;
+    String programName = isGateway ? "gateway" : "provider";
     var command = new ArrayList<String>();
     if (options.detached) {
       // In a session of its own, the node gets no signal from the caller's terminal.
@@ -37,15 +41,15 @@ final class NodeCommandLine {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions("common.jvm"));
-    command.addAll(readOptions(node.role() + ".jvm"));
+    command.addAll(readOptions(programName + ".jvm"));
     long heapMib = computeHeapMib(cluster, node, options);
     command.add("-Xmx" + heapMib + "m");
-    if (options.detached && node.hasGatewayRole()) {
+    if (options.detached && isGateway) {
       // Page faults of a growing heap stall requests. Short-lived clusters prefer a quick start.
       // Unlike -Xms, the percentage yields to a smaller -Xmx of the user.
       command.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
     }
-    if (!node.hasGatewayRole()) {
+    if (!isGateway) {
       // G1 may otherwise take hundreds of MiB per node from the page cache, which serves reads.
       long youngMib = Math.min(MAX_PROVIDER_YOUNG_GENERATION_MIB, heapMib / 2);
       command.add("-XX:MaxNewSize=" + youngMib + "m");
@@ -57,9 +61,8 @@ final class NodeCommandLine {
         command.add("-Dvadelma.bulk.window.bytes=" + BULK_WINDOW_BYTES);
       }
     }
-    String variable = "VADELMA_" + node.role().toUpperCase(Locale.ROOT) + "_OPTS";
+    String variable = "VADELMA_" + programName.toUpperCase(Locale.ROOT) + "_OPTS";
     command.addAll(splitWords(System.getenv().getOrDefault(variable, "")));
-    boolean isGateway = node.hasGatewayRole();
     command.addAll(isGateway ? options.gatewayJvmArguments : List.of());
     if (isGateway && options.gatewayMainClass != null) {
       command.addAll(List.of("-cp", getOwnClassPath(), options.gatewayMainClass));
@@ -79,19 +82,23 @@ final class NodeCommandLine {
 
   private static long computeHeapMib(
       ClusterFile cluster, ClusterFile.Node node, LocalClusterOptions options) {
-    Integer requestedMib = node.hasGatewayRole() ? options.gatewayHeapMib : options.providerHeapMib;
+    boolean isGateway = node.provider() == null;
+    Integer requestedMib = isGateway ? options.gatewayHeapMib : options.providerHeapMib;
     if (requestedMib != null) {
       return requestedMib;
     }
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long peerCount =
-        cluster.nodes().stream().filter(each -> each.role().equals(node.role())).count();
-    if (!node.hasGatewayRole()) {
+        cluster.nodes().stream().filter(each -> isGateway == (each.provider() == null)).count();
+    if (!isGateway) {
       long shareMib = memoryMib * PROVIDER_MEMORY_PERCENT / 100 / peerCount;
       return Math.clamp(shareMib, MIN_HEAP_MIB, MAX_PROVIDER_HEAP_MIB);
     }
     long shareMib = memoryMib * GATEWAY_MEMORY_PERCENT / 100 / peerCount;
+    if (!node.hasGatewayRole()) {
+      return Math.clamp(shareMib, MIN_HEAP_MIB, MAX_WORKER_HEAP_MIB);
+    }
     return Math.clamp(shareMib, MIN_HEAP_MIB, MAX_GATEWAY_HEAP_MIB)
         + 2L
             * Objects.requireNonNullElse(

@@ -9,11 +9,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.GatewayConfig.Role;
 import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Membership.WorkerMember;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.ZoneLayout;
 import java.io.IOException;
@@ -43,7 +45,7 @@ public record Topology(
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
           .build();
 
-  /** A gateway. Directories are strings because they are paths on another machine. */
+  /** A gateway or worker. Directories are strings because they are paths on another machine. */
   public record Gateway(
       String name,
       String host,
@@ -55,13 +57,19 @@ public record Topology(
       @Nullable String dataDirectory,
       @Nullable String auditDirectory,
       @Nullable Boolean draining,
-      @Nullable String zone) {
+      @Nullable String zone,
+      @Nullable Role role) {
+    public boolean hasWorkerRole() {
+      return role == Role.WORKER;
+    }
+
+    /** A worker has one port. */
     int resolveForwardPort() {
-      return Objects.requireNonNullElse(forwardPort, port + 1);
+      return hasWorkerRole() ? port : Objects.requireNonNullElse(forwardPort, port + 1);
     }
 
     int resolveRaftPort() {
-      return Objects.requireNonNullElse(raftPort, port + 2);
+      return hasWorkerRole() ? port : Objects.requireNonNullElse(raftPort, port + 2);
     }
 
     GatewayMember toMember() {
@@ -88,7 +96,8 @@ public record Topology(
           dataDirectory,
           auditDirectory,
           draining,
-          newZone);
+          newZone,
+          role);
     }
 
     public String formatUrl() {
@@ -162,22 +171,37 @@ public record Topology(
   /** Returns the members at version 1. A node's id is its index in {@code nodeNames} plus one. */
   Membership toMembership(List<String> nodeNames) {
     ZoneLayout zones = toZoneLayout();
-    List<String> names = gateways.stream().map(Gateway::name).toList();
+    List<String> names = listServingGateways().stream().map(Gateway::name).toList();
     List<String> voters = zones.hasZones() ? zones.selectVoters(List.of()) : names;
     return new Membership(
         1,
         zones.gateways(),
         nodes.stream().map(node -> node.toMember(nodeNames.indexOf(node.name()) + 1)).toList(),
         List.of(),
-        names.stream().filter(name -> !voters.contains(name)).toList());
+        names.stream().filter(name -> !voters.contains(name)).toList(),
+        gateways.stream()
+            .filter(Gateway::hasWorkerRole)
+            .map(
+                each ->
+                    new WorkerMember(
+                        each.name(),
+                        each.host(),
+                        each.port(),
+                        Boolean.TRUE.equals(each.draining())))
+            .toList());
+  }
+
+  /** Returns the gateways that are not workers. */
+  public List<Gateway> listServingGateways() {
+    return gateways.stream().filter(gateway -> !gateway.hasWorkerRole()).toList();
   }
 
   ZoneLayout toZoneLayout() {
-    return new ZoneLayout(gateways.stream().map(Gateway::toMember).toList());
+    return new ZoneLayout(listServingGateways().stream().map(Gateway::toMember).toList());
   }
 
   int resolveShardCount() {
-    return Objects.requireNonNullElse(shards, gateways.size());
+    return Objects.requireNonNullElse(shards, listServingGateways().size());
   }
 
   int resolveReplicaCount() {

@@ -43,7 +43,9 @@ final class TopologyValidator {
     int replicaCount = topology.resolveReplicaCount();
     checkCondition(replicaCount == 3 || replicaCount == 5, "replicas", "set it to 3 or 5");
     long gatewayCount =
-        topology.gateways().stream().filter(each -> !Boolean.TRUE.equals(each.draining())).count();
+        topology.listServingGateways().stream()
+            .filter(each -> !Boolean.TRUE.equals(each.draining()))
+            .count();
     checkCondition(
         gatewayCount >= replicaCount,
         "gateways",
@@ -73,8 +75,15 @@ final class TopologyValidator {
   private void checkGateway(String prefix, Topology.Gateway gateway) {
     checkMember(prefix, gateway.name(), gateway.host(), gateway.dataDirectory());
     checkPort(prefix + "port", gateway.host(), gateway.port());
-    checkPort(prefix + "forward_port", gateway.host(), gateway.resolveForwardPort());
-    checkPort(prefix + "raft_port", gateway.host(), gateway.resolveRaftPort());
+    if (gateway.hasWorkerRole()) {
+      checkCondition(
+          gateway.forwardPort() == null && gateway.raftPort() == null && gateway.zone() == null,
+          prefix + "role",
+          "a worker has only one port and no zone; remove forward_port, raft_port and zone");
+    } else {
+      checkPort(prefix + "forward_port", gateway.host(), gateway.resolveForwardPort());
+      checkPort(prefix + "raft_port", gateway.host(), gateway.resolveRaftPort());
+    }
     Objects.requireNonNullElse(gateway.aliases(), List.<String>of())
         .forEach(alias -> checkHost(prefix + "aliases", alias));
   }
@@ -87,7 +96,9 @@ final class TopologyValidator {
       String zone = gateway.value().zone();
       if (zone == null) {
         checkCondition(
-            !hasAnyZone || Boolean.TRUE.equals(gateway.value().draining()),
+            !hasAnyZone
+                || gateway.value().hasWorkerRole()
+                || Boolean.TRUE.equals(gateway.value().draining()),
             key,
             "is missing; give every gateway a zone, or none");
       } else {

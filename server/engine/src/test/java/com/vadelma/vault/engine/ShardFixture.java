@@ -70,6 +70,9 @@ final class ShardFixture {
   long startTerm = -1;
   boolean answersHeartbeats = true;
 
+  /** Runs all later jobs. */
+  JobRunner jobRunner;
+
   private final EngineEnvironment environment;
   private long term;
 
@@ -92,6 +95,7 @@ final class ShardFixture {
             () -> membership,
             providers,
             StorageMetrics.NONE);
+    jobRunner = new FixedDurationRunner(new LocalJobRunner(List.of(worker)));
     environment =
         new EngineEnvironment(
             0,
@@ -102,7 +106,7 @@ final class ShardFixture {
             () -> keyring,
             () -> membership,
             providers,
-            new FixedDurationRunner(new LocalJobRunner(List.of(worker))),
+            (job, rate, handler, onComplete) -> jobRunner.startJob(job, rate, handler, onComplete),
             new CacheMemory(0),
             new ShardMetrics() {
               @Override

@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway;
 
-import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.consensus.ConsensusConfig;
@@ -14,7 +13,6 @@ import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
 import com.vadelma.vault.gateway.endpoints.Readiness;
 import com.vadelma.vault.gateway.endpoints.StatusRoutes;
-import com.vadelma.vault.gateway.http.AcceptedConnection;
 import com.vadelma.vault.gateway.http.ApiEnvironment;
 import com.vadelma.vault.gateway.http.ConnectionLimiter;
 import com.vadelma.vault.gateway.http.ExportRoutes;
@@ -27,21 +25,19 @@ import com.vadelma.vault.gateway.membership.ShardSplitter;
 import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.ClusterClock;
+import com.vadelma.vault.gateway.routing.JobLinks;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.PeerTls;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.RoutingEnvironment;
 import com.vadelma.vault.gateway.routing.ShardTable;
 import com.vadelma.vault.gateway.routing.SplitTransport;
-import com.vadelma.vault.network.EventLoops;
 import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.protocol.StorageTransport;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,8 +51,6 @@ import java.util.function.Supplier;
 
 /** Everything between the clients and the shards: the HTTP API, access control and routing. */
 final class FrontEnd {
-  private static final int ACCEPT_BACKLOG = 16_384;
-
   private final GatewayConfig config;
   private final ShardTable shards;
   private final CallHandlers callHandlers = new CallHandlers();
@@ -71,6 +65,7 @@ final class FrontEnd {
   private final List<Channel> clientListeners = new ArrayList<>();
   private final HttpServer httpServer;
   private final SplitTransport splitTransport;
+  private final JobLinks jobLinks;
   private volatile Supplier<List<GroupStatus>> raftStatus = List::of;
   private volatile Supplier<List<Integer>> unreachableProviders = List::of;
   private volatile boolean draining;
@@ -102,6 +97,7 @@ final class FrontEnd {
             clock);
     eventLoops.forEach(
         loop -> routers.put((EventLoop) loop, new Router((EventLoop) loop, routing)));
+    jobLinks = new JobLinks(resources.addSocketLoop("job-links"), routing, config);
     splitTransport = new SplitTransport(shards, List.copyOf(routers.values()), callHandlers);
     documents.getShardMap().addListener(splitTransport::addHandlers);
     documents.getShardMap().addListener(_ -> shards.notifyListeners());
@@ -181,12 +177,13 @@ final class FrontEnd {
                 shards,
                 routerList.getFirst(),
                 callHandlers));
+    PeerCaller memberCaller = jobLinks.combineWith(routerList.getFirst());
     var membershipRoutes =
         new MembershipRoutes(
             config,
             documents.getMembership(),
             splitter,
-            routerList.getFirst(),
+            memberCaller,
             tls,
             probeTransport,
             documents.getKeyring(),
@@ -195,7 +192,7 @@ final class FrontEnd {
     resources.add(membershipRoutes.startMonitor(metrics));
     routes.addAll(membershipRoutes.getRoutes());
     routes.addAll(
-        new RevocationRoutes(tls, documents.getMembership(), routerList.getFirst(), callHandlers)
+        new RevocationRoutes(tls, documents.getMembership(), memberCaller, callHandlers)
             .getRoutes());
     return List.copyOf(routes);
   }
@@ -212,12 +209,7 @@ final class FrontEnd {
   }
 
   private void acceptPeer(Channel channel) {
-    Objects.requireNonNull(routers.get(channel.eventLoop())).acceptPeer(channel);
-    channel
-        .pipeline()
-        .get(SslHandler.class)
-        .handshakeFuture()
-        .addListener(result -> AcceptedConnection.of(channel).setAnonymous(!result.isSuccess()));
+    Ports.acceptPeer(channel, Objects.requireNonNull(routers.get(channel.eventLoop())));
   }
 
   /** Sets the source of the providers that this gateway is cut off from. */
@@ -254,19 +246,7 @@ final class FrontEnd {
 
   private Channel bindPort(
       String key, int port, ConnectionLimiter limiter, Consumer<Channel> acceptor) {
-    ChannelFuture bound =
-        EventLoops.createServerBootstrap(eventLoops, acceptor)
-            .handler(limiter)
-            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-            .bind(config.host(), port)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new ConfigException(
-          "cannot listen on %s:%d (%s); free the port, or change %s"
-              .formatted(config.host(), port, bound.cause().getMessage(), key),
-          bound.cause());
-    }
-    return bound.channel();
+    return Ports.bindPort(eventLoops, config.host(), key, port, limiter, acceptor);
   }
 
   /** Fails the readiness check and asks clients to go elsewhere, but still serves them. */
@@ -307,6 +287,10 @@ final class FrontEnd {
 
   SplitTransport getSplitTransport() {
     return splitTransport;
+  }
+
+  JobLinks getJobLinks() {
+    return jobLinks;
   }
 
   CallHandlers getCallHandlers() {

@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
-/** The gateway process. Its one argument is the bundle directory. */
+/** The process of a gateway or worker. Its one argument is the bundle directory. */
 public final class GatewayMain {
   private GatewayMain() {}
 
@@ -29,12 +29,15 @@ public final class GatewayMain {
       throws IOException, InterruptedException {
     NodeRuntime.prepareProcess(config.host());
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    GatewayNode node = GatewayNode.start(config, instrumentation);
+    DrainableNode node =
+        config.role() == GatewayConfig.Role.WORKER
+            ? WorkerNode.start(config, instrumentation)
+            : GatewayNode.start(config, instrumentation);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGateway(node), "shutdown"));
     Thread.currentThread().join();
   }
 
-  private static void stopGateway(GatewayNode node) {
+  private static void stopGateway(DrainableNode node) {
     try (node) {
       node.drainRequests();
     } catch (InterruptedException e) {

@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running gateway. */
-public final class GatewayNode implements AutoCloseable {
+public final class GatewayNode implements DrainableNode {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DISCONNECT_TIMEOUT = Duration.ofSeconds(1);
@@ -113,6 +113,7 @@ public final class GatewayNode implements AutoCloseable {
   }
 
   /** Sends clients elsewhere, hands over each leadership and finishes the requests in progress. */
+  @Override
   public void drainRequests() throws InterruptedException {
     frontEnd.startDraining();
     if (!consensus.transferLeaderships(TRANSFER_TIMEOUT)) {
@@ -125,8 +126,7 @@ public final class GatewayNode implements AutoCloseable {
     waitUntil(() -> server.getActiveRequestCount() == 0, LAST_REQUEST_TIMEOUT);
   }
 
-  private static void waitUntil(BooleanSupplier condition, Duration timeout)
-      throws InterruptedException {
+  static void waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(2);

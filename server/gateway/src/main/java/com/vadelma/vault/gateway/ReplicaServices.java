@@ -10,6 +10,7 @@ import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.CacheMemory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** What all shard replicas of a gateway share, whatever their engine. */
 record ReplicaServices(
@@ -47,13 +48,19 @@ record ReplicaServices(
    * long as {@code scheduler} runs, so that a follower needs no handshakes once it is elected.
    */
   StorageTransport openTransport(NettyStorageTransport connections, Scheduler scheduler) {
-    scheduler.execute(() -> maintainConnections(connections, scheduler));
+    keepConnectionsOpen(connections, scheduler, frontEnd.getDocuments().getMembership());
     return instrumentation.transportDecorator().apply(postgresql.combineWith(connections));
   }
 
-  private void maintainConnections(NettyStorageTransport transport, Scheduler scheduler) {
+  static void keepConnectionsOpen(
+      NettyStorageTransport transport, Scheduler scheduler, Supplier<Membership> membership) {
+    scheduler.execute(() -> maintainConnections(transport, scheduler, membership));
+  }
+
+  private static void maintainConnections(
+      NettyStorageTransport transport, Scheduler scheduler, Supplier<Membership> membership) {
     var nodes =
-        frontEnd.getDocuments().getMembership().get().nodes().stream()
+        membership.get().nodes().stream()
             .filter(node -> node.kind() == Membership.StorageKind.NATIVE)
             .toList();
     // Spaces the probes out, because hundreds at once would delay the rounds of the shards that
@@ -64,6 +71,7 @@ record ReplicaServices(
           index * PROBE_SPACING_NANOS,
           () -> transport.openConnections(node, CONNECT_INTERVAL_NANOS));
     }
-    scheduler.schedule(CONNECT_INTERVAL_NANOS, () -> maintainConnections(transport, scheduler));
+    scheduler.schedule(
+        CONNECT_INTERVAL_NANOS, () -> maintainConnections(transport, scheduler, membership));
   }
 }

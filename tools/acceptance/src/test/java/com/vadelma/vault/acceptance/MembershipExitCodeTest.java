@@ -146,6 +146,7 @@ class MembershipExitCodeTest {
         List.of(),
         List.of(),
         membership,
+        List.of(),
         List.of());
   }
 

@@ -56,7 +56,8 @@ final class PostgresqlClient implements AutoCloseable {
             unusedFile,
             KeyWrapping.withPassphraseFile(unusedFile),
             unusedFile,
-            directory);
+            directory,
+            null);
     member =
         new StorageMember(
             1, memberName, 0, "operator", StorageKind.POSTGRESQL, "machine", "127.0.0.1", 0, false);

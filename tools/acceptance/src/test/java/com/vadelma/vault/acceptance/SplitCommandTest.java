@@ -88,6 +88,7 @@ class SplitCommandTest {
         List.of(),
         List.of(),
         membership,
+        List.of(),
         List.of());
   }
 }

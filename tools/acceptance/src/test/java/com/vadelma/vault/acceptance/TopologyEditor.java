@@ -69,6 +69,19 @@ final class TopologyEditor {
             .formatted(name, FreePorts.findRange(3)));
   }
 
+  void addWorker(String name) throws IOException {
+    appendEntry(
+        """
+        [[gateways]]
+        name = '%s'
+        role = 'worker'
+        host = '127.0.0.1'
+        port = %d
+        data_directory = '../../data/%1$s'
+        """
+            .formatted(name, FreePorts.findRange(1)));
+  }
+
   private void appendEntry(String entry) throws IOException {
     Files.writeString(topologyFile, "\n" + entry, StandardOpenOption.APPEND);
   }

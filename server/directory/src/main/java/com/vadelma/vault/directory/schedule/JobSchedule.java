@@ -112,6 +112,16 @@ public final class JobSchedule {
     return Math.clamp(headroom, 0, Integer.MAX_VALUE);
   }
 
+  /** Returns a bound on the stash of any partition, which follows from the window's length. */
+  public int computeEvictionBound() {
+    int bucketCount =
+        schedules.getFirst().listPartitions().stream()
+            .mapToInt(partition -> partition.bucketCount)
+            .max()
+            .orElseThrow();
+    return PublicSizes.computeSlotCount(bucketCount, window.getStepCount() - window.getStart());
+  }
+
   public boolean isJobDue(int provider) {
     ProviderSchedule schedule = schedules.get(format.getShareIndex(provider));
     return isCreated

@@ -419,6 +419,10 @@ public final class ShardDirectory {
     return tables.jobs.getStepHeadroom();
   }
 
+  public int computeEvictionBound() {
+    return tables.jobs.computeEvictionBound();
+  }
+
   /** Returns the bytes of all cells that have ever been logged. */
   public long getLogEndOffset() {
     return tables.log.getEndOffset();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * PLANNED    -> RUNNING     its earlier rounds are complete, and it has a layout and its rate
  * RUNNING    -> WRITTEN     each output has its write quorum
- * RUNNING    -> FAILED      an output has not
+ * RUNNING    -> FAILED      an output has not, or the runner has abandoned the job
  * WRITTEN    -> FINISHING   all earlier jobs are finishing, and the outputs are durable
  * WRITTEN    -> UNVERIFIED  all earlier jobs are finishing, but an output is not durable
  * UNVERIFIED -> FINISHING   it is durable again
@@ -42,6 +42,7 @@ final class JobAttempt {
   State state;
   long enteredStateNanos;
   int failureCount;
+  int abandonedCount;
 
   /** The outputs that this leader has started to write under the job's present names. */
   List<StoredArray> arrays = List.of();

@@ -23,12 +23,17 @@ public interface JobRunner {
     void handleBadSlots(List<SlotId> badSlots, Consumer<Boolean> onDecided);
   }
 
-  /** A job in progress. Both methods take effect later, and do nothing after its end. */
+  /** A job in progress. Changes take effect later, and do nothing after its end. */
   interface RunningJob {
     void setBytesPerSecond(double bytesPerSecond);
 
     /** Stops the job. A result that is already on its way may still arrive. */
     void cancel();
+
+    /** Returns whether the job has failed in another process, which may be no provider's fault. */
+    default boolean isAbandoned() {
+      return false;
+    }
   }
 
   /**

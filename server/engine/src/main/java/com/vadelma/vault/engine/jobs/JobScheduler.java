@@ -154,9 +154,12 @@ public final class JobScheduler {
             receipts ->
                 context.execute(
                     () -> {
-                      if (logPadWrites.remove(pads) != null) {
+                      RunningJob write = logPadWrites.remove(pads);
+                      if (write != null) {
                         WriteReceipt receipt = receipts == null ? null : receipts.getFirst();
-                        storage.recordWrite(pads, receipt);
+                        if (!write.isAbandoned()) {
+                          storage.recordWrite(pads, receipt);
+                        }
                         onComplete.accept(receipt);
                       }
                     })));
@@ -256,7 +259,7 @@ public final class JobScheduler {
     }
     JobDamageReport report = damage.createJobReport(attempt.job);
     attempt.damageReport = report;
-    JobSpecification specification = createSpecification(attempt.job, layout, report);
+    JobSpecification specification = createSpecification(attempt, layout, report);
     runningJobCounts[provider]++;
     runningOutputBytes[provider] += attempt.outputBytes;
     attempt.enterState(State.RUNNING, context.nanoTime());
@@ -284,7 +287,8 @@ public final class JobScheduler {
   }
 
   private JobSpecification createSpecification(
-      PlannedJob job, Layout layout, JobDamageReport report) {
+      JobAttempt attempt, Layout layout, JobDamageReport report) {
+    PlannedJob job = attempt.job;
     var outputs = new ArrayList<JobSpecification.Output>();
     for (PlannedJob.Output output : job.outputs()) {
       PlannedJob.Evictions evictions = output.evictions();
@@ -312,7 +316,9 @@ public final class JobScheduler {
         job.inputs(),
         outputs,
         Objects.requireNonNull(directory.getFormat()).padBytes(),
-        getLifetime(job.tier()));
+        getLifetime(job.tier()),
+        job.provider() == directory.getProviderOfTier(0) ? directory.computeEvictionBound() : 0,
+        attempt.abandonedCount);
   }
 
   private static Lifetime getLifetime(int tier) {
@@ -325,8 +331,13 @@ public final class JobScheduler {
   private void onJobEnded(JobAttempt attempt, @Nullable List<WriteReceipt> receipts) {
     runningJobCounts[attempt.job.provider()]--;
     runningOutputBytes[attempt.job.provider()] -= attempt.outputBytes;
+    boolean isAbandoned = Objects.requireNonNull(attempt.runningJob).isAbandoned();
     attempt.runningJob = null;
-    if (receipts == null) {
+    if (isAbandoned) {
+      // The fault of a worker must not spend a provider's retry budget, which would refuse stores.
+      attempt.abandonedCount++;
+      attempt.enterState(State.FAILED, context.nanoTime());
+    } else if (receipts == null) {
       failJob(attempt, "too few nodes acknowledged its puts");
     } else {
       for (int index = 0; index < receipts.size(); index++) {

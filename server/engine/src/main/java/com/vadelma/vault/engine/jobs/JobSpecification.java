@@ -14,11 +14,26 @@ import org.jspecify.annotations.Nullable;
  * It holds pad seeds and blocks, so only gateways may see it.
  *
  * @param padBytes the value length of the pads that the evictions name
+ * @param evictionBound a bound on each output's evictions that follows from public counts
+ * @param abandonedCount how many earlier attempts were {@linkplain JobRunner.RunningJob#isAbandoned
+ *     abandoned}
  */
 public record JobSpecification(
-    int provider, List<Input> inputs, List<Output> outputs, int padBytes, Lifetime lifetime) {
+    int provider,
+    List<Input> inputs,
+    List<Output> outputs,
+    int padBytes,
+    Lifetime lifetime,
+    int evictionBound,
+    int abandonedCount) {
   private static final Evictions NO_EVICTIONS =
       new Evictions(new long[0], new int[0], new byte[0][], new int[0]);
+
+  /** Creates a first attempt without a bound on its evictions. */
+  public JobSpecification(
+      int provider, List<Input> inputs, List<Output> outputs, int padBytes, Lifetime lifetime) {
+    this(provider, inputs, outputs, padBytes, lifetime, 0, 0);
+  }
 
   /**
    * An array to write: the sources have the first ranks, the evictions the next, and dummy slots
@@ -44,7 +59,7 @@ public record JobSpecification(
         pads.provider(), List.of(), List.of(output), pads.valueBytes(), Lifetime.SHORT);
   }
 
-  int countOutputSlots() {
+  public int countOutputSlots() {
     return outputs.stream().mapToInt(output -> output.array().slotCount()).sum();
   }
 }

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No request depends on which slots are live: the reads are in position order, and a bad slot is
  * reported, or read again, even if its value is discarded.
  */
-final class LocalJob implements JobRunner.RunningJob {
+final class LocalJob implements LocalJobRunner.ObservableJob {
   private static final int DISCARDED = -1;
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(30);
@@ -46,6 +47,7 @@ final class LocalJob implements JobRunner.RunningJob {
   private final Consumer<@Nullable List<WriteReceipt>> onComplete;
   private final List<Transfer> transfers = new ArrayList<>();
   private final @Nullable WriteReceipt[] receipts;
+  private final AtomicLong processedSlotCount = new AtomicLong();
   private double bytesPerSecond;
   private @Nullable SlotBuffer carriedValues;
   private boolean isWriting;
@@ -83,6 +85,22 @@ final class LocalJob implements JobRunner.RunningJob {
   @Override
   public void cancel() {
     scheduler.execute(this::releaseResources);
+  }
+
+  @Override
+  public void cancel(Runnable onStopped) {
+    cancel();
+    scheduler.execute(onStopped);
+  }
+
+  @Override
+  public long getProcessedSlotCount() {
+    return processedSlotCount.getOpaque();
+  }
+
+  /** Only the job's thread writes the count, so it needs no atomic addition. */
+  private void countSlot() {
+    processedSlotCount.setOpaque(processedSlotCount.getPlain() + 1);
   }
 
   private void readInputs() {
@@ -147,6 +165,7 @@ final class LocalJob implements JobRunner.RunningJob {
                 slots,
                 Priority.BULK,
                 (index, value, offset) -> {
+                  countSlot();
                   if (bufferIndexes.getInt(index) != DISCARDED) {
                     buffer.storeValue(bufferIndexes.getInt(index), value, offset);
                   }
@@ -216,14 +235,18 @@ final class LocalJob implements JobRunner.RunningJob {
     for (Output output : specification.outputs()) {
       int outputIndex = transfers.size();
       int[] ranks = computeRanks(output.array());
+      var values =
+          new OutputValues(output, specification.padBytes(), ranks, buffer, firstCarriedIndex);
       transfers.add(
           worker
               .arrays()
               .writeArray(
                   output.array(),
                   specification.lifetime(),
-                  new OutputValues(
-                      output, specification.padBytes(), ranks, buffer, firstCarriedIndex),
+                  (position, target, offset) -> {
+                    countSlot();
+                    values.copyValue(position, target, offset);
+                  },
                   receipt -> onOutputWritten(outputIndex, receipt)));
       firstCarriedIndex += output.sources().length;
     }
@@ -256,6 +279,7 @@ final class LocalJob implements JobRunner.RunningJob {
       transfers.forEach(Transfer::cancel);
       transfers.clear();
       Objects.requireNonNull(carriedValues).releaseChunks();
+      worker.arrays().eraseBuffers();
       worker.thread().pendingSlotCount.addAndGet(-specification.countOutputSlots());
     }
   }

@@ -17,6 +17,15 @@ public final class LocalJobRunner implements JobRunner {
   /** One shard's access to the providers from one thread. */
   record Worker(StorageEnvironment environment, ArrayStore arrays, WorkerThread thread) {}
 
+  /** A job that also reports its progress and its end. Thread-safe. */
+  public interface ObservableJob extends RunningJob {
+    /** Returns the slots that the job has read and written. */
+    long getProcessedSlotCount();
+
+    /** Like {@link #cancel()}. {@code onStopped} runs once the job uses no more of its data. */
+    void cancel(Runnable onStopped);
+  }
+
   private final List<Worker> workers;
 
   /** Uses the scheduler of each of {@code environments} as a thread that no other shard has. */
@@ -38,7 +47,7 @@ public final class LocalJobRunner implements JobRunner {
   }
 
   @Override
-  public RunningJob startJob(
+  public ObservableJob startJob(
       JobSpecification specification,
       double bytesPerSecond,
       BadSlotHandler badSlotHandler,

@@ -20,6 +20,7 @@ final class SlotBuffer {
     }
 
     private void returnChunk(byte[] chunk) {
+      Arrays.fill(chunk, (byte) 0);
       if (chunks.size() < MAX_CHUNK_COUNT) {
         chunks.push(chunk);
       }
@@ -47,7 +48,7 @@ final class SlotBuffer {
     System.arraycopy(getChunk(index), getOffset(index), target, offset, valueBytes);
   }
 
-  /** Returns the chunks to the pool. Any later access throws. */
+  /** Erases the chunks and returns them to the pool. Any later access throws. */
   void releaseChunks() {
     Arrays.stream(chunks).forEach(pool::returnChunk);
     chunks = new byte[0][];

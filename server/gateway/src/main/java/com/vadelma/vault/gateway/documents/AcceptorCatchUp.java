@@ -102,11 +102,12 @@ final class AcceptorCatchUp implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code answerCount} gateways suffice. Unless this gateway is a learner, the
-   * count includes it, although its own state may be outdated.
+   * Returns whether {@code answerCount} gateways suffice. Unless this gateway is a learner or
+   * worker, the count includes it, although its own state may be outdated.
    */
   private boolean isEnough(GatewayQuorum quorum, long answerCount) {
-    if (quorum.membership().learnerGateways().contains(gatewayName)) {
+    if (quorum.membership().learnerGateways().contains(gatewayName)
+        || quorum.membership().findWorker(gatewayName).isPresent()) {
       // The answers overlap every majority of these voters, and of those before or after one step.
       return quorum.isMajority(answerCount);
     }

@@ -24,7 +24,9 @@ record ChangeCheck(ClusterReport report, NodeProbe probe, GatewayConfig config) 
       return obstacles;
     }
     var whole = new MembershipChange(report.membership(), target);
-    for (GatewayMember gateway : whole.listAddedGateways()) {
+    var addedPeers = new ArrayList<>(whole.listAddedGateways());
+    whole.listAddedWorkers().forEach(worker -> addedPeers.add(worker.toPeer()));
+    for (GatewayMember gateway : addedPeers) {
       OptionalInt port = probe.findClosedPort(gateway);
       if (port.isPresent()) {
         return List.of(

@@ -6,6 +6,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.gateway.access.IdPrefixes;
 import com.vadelma.vault.gateway.documents.DocumentCopyCheck;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
+import com.vadelma.vault.gateway.endpoints.WorkerStatus;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.ShardMap;
 import java.time.Duration;
@@ -155,6 +156,11 @@ final class ClusterInspector {
                       _ -> NodeProbe.startProbe(() -> probe.probeGateway(gateway)))
                   .thenApply(Optional::of)));
     }
+    var workerCalls = new HashMap<String, CompletableFuture<Optional<WorkerStatus>>>();
+    for (Membership.WorkerMember worker : membership.workers()) {
+      var call = caller.callGateway(worker.name(), WorkerStatus.FETCH, true);
+      workerCalls.put(worker.name(), limitCall(call.thenApply(Optional::of)));
+    }
     CompletableFuture<Optional<String[]>> copyCheck =
         limitCall(
             caller
@@ -188,6 +194,7 @@ final class ClusterInspector {
     var snapshot =
         new ClusterSnapshot(membership, shardCount, config.replicaCount(), statuses, probes);
     copyCheck.join().map(List::of).ifPresent(snapshot::addNodesWithoutCopy);
+    snapshot.addWorkers(awaitAnswers(workerCalls));
     snapshot.addInactiveChildren(inactiveChildren.join());
     Instant end = Instant.now();
     // During a split, a deleted record may still have a live copy in another shard.

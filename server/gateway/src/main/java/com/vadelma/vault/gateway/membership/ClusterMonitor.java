@@ -38,6 +38,16 @@ public final class ClusterMonitor implements AutoCloseable {
         "When a storage node's certificate expires",
         node -> parseEpochSeconds(node.certificateExpiry()));
     metrics.registerGauge(
+        "worker_unreachable",
+        "1 if a worker did not answer the last inspection",
+        gauge ->
+            inspector
+                .getLastReport()
+                .map(ClusterReport::workers)
+                .orElse(List.of())
+                .forEach(worker -> gauge.call(worker.reachable() ? 0 : 1, worker.name())),
+        "worker");
+    metrics.registerGauge(
         "member_release",
         "1 for the release that a member runs",
         this::reportReleases,

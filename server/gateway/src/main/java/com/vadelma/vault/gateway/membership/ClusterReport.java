@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.gateway.endpoints.WorkerStatus;
 import com.vadelma.vault.shard.api.EngineStatus;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.util.List;
@@ -35,14 +36,16 @@ public record ClusterReport(
     List<ProviderReport> providers,
     List<NodeReport> nodes,
     Membership membership,
-    List<String> splitSteps) {
+    List<String> splitSteps,
+    List<WorkerReport> workers) {
   /**
-   * A gateway of release 0.2.0 reports no {@code splitSteps}, and one before 0.5.0 no {@code
-   * zones}.
+   * A gateway of release 0.2.0 reports no {@code splitSteps}, and one before 0.5.0 no {@code zones}
+   * and {@code workers}.
    */
   public ClusterReport {
     splitSteps = Objects.requireNonNullElse(splitSteps, List.of());
     zones = Objects.requireNonNullElse(zones, List.of());
+    workers = Objects.requireNonNullElse(workers, List.of());
   }
 
   /** Best first. */
@@ -80,6 +83,19 @@ public record ClusterReport(
       int leaderCount,
       @Nullable String certificateExpiry,
       @Nullable List<String> faults) {}
+
+  /**
+   * A worker.
+   *
+   * @param status null if it is unreachable
+   * @param drained whether it is draining and runs no job
+   */
+  public record WorkerReport(
+      String name,
+      boolean reachable,
+      boolean draining,
+      boolean drained,
+      @Nullable WorkerStatus status) {}
 
   /**
    * A shard. The counts are its leader's, and zero without one.
@@ -175,7 +191,8 @@ public record ClusterReport(
         providers,
         otherNodes,
         membership,
-        splitSteps);
+        splitSteps,
+        workers);
   }
 
   public Optional<GatewayReport> findGateway(String name) {

@@ -8,10 +8,12 @@ import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
+import com.vadelma.vault.gateway.endpoints.WorkerStatus;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.WorkerReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ZoneReport;
 import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
@@ -43,6 +45,7 @@ final class ClusterSnapshot {
   private final Map<String, NodeProbe.Result> probes;
   private final List<Optional<Leader>> leadersByShard;
   private final List<String> addedWarnings = new ArrayList<>();
+  private final List<WorkerReport> workers = new ArrayList<>();
   private final List<String> nodesWithoutCopy = new ArrayList<>();
   private final List<Integer> inactiveChildren = new ArrayList<>();
 
@@ -78,6 +81,7 @@ final class ClusterSnapshot {
         gateway ->
             diagnosis.checkGateway(
                 gateway, statuses.get(gateway.name()), getProbe(gateway.name())));
+    workers.forEach(diagnosis::checkWorker);
     diagnosis.checkGatewayQuorum(statuses.values(), membership);
     diagnosis.checkOwnCertificate(nodes.stream().map(node -> getProbe(node.name())).toList());
     providers.forEach(diagnosis::checkProvider);
@@ -110,7 +114,18 @@ final class ClusterSnapshot {
         providers,
         nodes,
         membership,
-        splitSteps);
+        splitSteps,
+        workers);
+  }
+
+  /** {@code workerStatuses} holds, by name, the workers that answered. */
+  void addWorkers(Map<String, WorkerStatus> workerStatuses) {
+    for (Membership.WorkerMember member : membership.workers()) {
+      WorkerStatus status = workerStatuses.get(member.name());
+      boolean isDrained = member.draining() && (status == null || status.runningJobCount() == 0);
+      workers.add(
+          new WorkerReport(member.name(), status != null, member.draining(), isDrained, status));
+    }
   }
 
   /** Adds the names of nodes that lack their copy of a document. */

@@ -74,6 +74,21 @@ final class Diagnosis {
     }
   }
 
+  /** A worker holds no data and no request needs it, so its faults are only warnings. */
+  void checkWorker(ClusterReport.WorkerReport worker) {
+    String subject = "worker " + worker.name();
+    var status = worker.status();
+    if (worker.drained()) {
+      warnings.add(subject + " is drained; stop it, and remove it from the topology");
+    } else if (status == null) {
+      warnings.add(subject + " is unreachable, so its jobs run elsewhere");
+    } else {
+      status.warnings().forEach(warning -> warnings.add(subject + ": " + warning));
+      checkVersion(subject, status.version());
+      checkCertificate(subject, status.certificateExpiry());
+    }
+  }
+
   /** Checks the {@code statuses} of the gateways that answered, drained ones included. */
   void checkGatewayQuorum(Collection<GatewayStatus> statuses, Membership membership) {
     int voterCount = membership.listVoterNames().size();

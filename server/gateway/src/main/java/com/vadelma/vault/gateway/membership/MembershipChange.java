@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Membership.WorkerMember;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
@@ -44,6 +45,19 @@ public record MembershipChange(Membership current, Membership next) {
             .findFirst();
     if (returning.isPresent()) {
       return Optional.of(toggleDrained(current, returning.get()));
+    }
+    if (!current.workers().equals(target.workers())) {
+      // No majority counts a worker, so one step changes all of them.
+      return Optional.of(
+          new MembershipChange(
+              current,
+              new Membership(
+                  current.version() + 1,
+                  current.gateways(),
+                  current.nodes(),
+                  current.nonVotingGateways(),
+                  current.learnerGateways(),
+                  target.workers())));
     }
     var whole = new MembershipChange(current, target);
     var gateways = new ArrayList<>(current.gateways());
@@ -90,7 +104,8 @@ public record MembershipChange(Membership current, Membership next) {
             gateways,
             nodes,
             names.stream().filter(isDrained).toList(),
-            learners));
+            learners,
+            current.workers()));
   }
 
   /**
@@ -172,6 +187,10 @@ public record MembershipChange(Membership current, Membership next) {
 
   public List<GatewayMember> listAddedGateways() {
     return subtractByName(next.gateways(), current.gateways(), GatewayMember::name);
+  }
+
+  List<WorkerMember> listAddedWorkers() {
+    return subtractByName(next.workers(), current.workers(), WorkerMember::name);
   }
 
   public List<StorageMember> listAddedNodes() {
@@ -271,9 +290,11 @@ public record MembershipChange(Membership current, Membership next) {
 
   private void checkForm(List<String> obstacles) {
     List<String> names =
-        Stream.concat(
+        Stream.of(
                 next.gateways().stream().map(GatewayMember::name),
+                next.workers().stream().map(WorkerMember::name),
                 next.nodes().stream().map(StorageMember::name))
+            .flatMap(Function.identity())
             .toList();
     if (names.stream().distinct().filter(NodeIdentity.NAME_PATTERN.asMatchPredicate()).count()
         < names.size()) {
@@ -298,7 +319,8 @@ public record MembershipChange(Membership current, Membership next) {
     }
     if (Stream.concat(
             next.nodes().stream().map(StorageMember::port),
-            next.gateways().stream()
+            Stream.concat(
+                    next.gateways().stream(), next.workers().stream().map(WorkerMember::toPeer))
                 .flatMap(each -> Stream.of(each.httpPort(), each.forwardPort(), each.raftPort())))
         .anyMatch(port -> port < 1 || port > MAX_PORT)) {
       obstacles.add("ports must be from 1 to " + MAX_PORT);

@@ -18,6 +18,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import io.netty.channel.EventLoopGroup;
 import java.security.cert.CRLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,7 +56,12 @@ public final class RevocationRoutes {
     this.tls = tls;
     this.membership = membership;
     this.caller = caller;
-    handlers.addHandler(OFFER, this::offerList);
+    addHandler(handlers, tls);
+  }
+
+  /** Makes this process accept the lists that a gateway distributes. */
+  public static void addHandler(CallHandlers handlers, NodeTls tls) {
+    handlers.addHandler(OFFER, der -> offerList(tls, der));
   }
 
   public List<Route> getRoutes() {
@@ -79,7 +85,7 @@ public final class RevocationRoutes {
             list.getConflictingLists().stream().map(RevocationList::getEncoded).toList()));
   }
 
-  private boolean offerList(byte[] der) {
+  private static boolean offerList(NodeTls tls, byte[] der) {
     try {
       return tls.getRevocations().offerList(der);
     } catch (CRLException e) {
@@ -90,13 +96,15 @@ public final class RevocationRoutes {
   }
 
   private Distribution distributeList(byte[] der) {
-    if (!offerList(der)) {
+    if (!offerList(tls, der)) {
       throw createConflict();
     }
     byte[] newest = tls.getRevocations().getList().getEncoded();
     Membership members = membership.get();
     var confirmations = new TreeMap<String, CompletableFuture<Boolean>>();
-    for (Membership.GatewayMember gateway : members.gateways()) {
+    var peers = new ArrayList<>(members.gateways());
+    members.workers().forEach(worker -> peers.add(worker.toPeer()));
+    for (Membership.GatewayMember gateway : peers) {
       confirmations.put(
           gateway.name(),
           caller.callGateway(gateway.name(), OFFER, newest).exceptionally(_ -> false));

@@ -36,6 +36,8 @@ public final class StopCheck {
         report
             .findGateway(name)
             .map(_ -> checkGateways(report, List.of(name)))
+            // No request depends on a worker.
+            .or(() -> report.membership().findWorker(name).map(_ -> List.of()))
             .or(() -> report.findNode(name).map(node -> checkNode(report, node, List.of(node))))
             .or(() -> checkMachine(report, name));
     Optional<List<String>> zoneObstacles =

@@ -49,6 +49,7 @@ final class VoterPlanner {
         current.nonVotingGateways(),
         current.listGatewayNames().stream()
             .filter(name -> current.learnerGateways().contains(name) != name.equals(gatewayName))
-            .toList());
+            .toList(),
+        current.workers());
   }
 }

@@ -142,7 +142,7 @@ final class PeerConnector {
       }
     }
     updateRelayTargets();
-    boolean isMember = membership.hasGateway(environment.shards().getGatewayName());
+    boolean isMember = membership.hasGatewayOrWorker(environment.shards().getGatewayName());
     loop.schedule(
         isMember ? RECONNECT_INTERVAL_NANOS : JOIN_INTERVAL_NANOS, this::maintainConnections);
   }

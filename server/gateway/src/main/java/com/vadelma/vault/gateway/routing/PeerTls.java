@@ -18,7 +18,9 @@ public final class PeerTls {
 
   public PeerTls(NodeTls tls, Supplier<Membership> membership) {
     this.tls = tls;
-    serverContext = tls.createServerContext(peer -> membership.get().hasGateway(peer));
+    serverContext =
+        tls.createServerContext(
+            peer -> peer.isGateway() && membership.get().hasGatewayOrWorker(peer.name()));
   }
 
   ChannelHandler createServerHandler(Channel channel) {

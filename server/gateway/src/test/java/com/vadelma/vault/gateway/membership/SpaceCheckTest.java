@@ -229,6 +229,7 @@ class SpaceCheckTest {
         List.of(),
         List.copyOf(nodeReports.values()),
         cluster.getMembership(),
+        List.of(),
         List.of());
   }
 

@@ -39,6 +39,8 @@ public interface ShardMetrics {
     SLOTS_READ,
     SLOTS_WRITTEN,
     FINISHED_JOBS,
+    REMOTE_JOBS,
+    ABANDONED_JOBS,
     FAILED_JOBS;
 
     /** Returns the name in exported metrics. Two counters keep the names of release 0.1.0. */

@@ -95,4 +95,7 @@ public interface ArrayStore {
    */
   Transfer readLogBatches(
       LogExtent extent, int[] batchCellCounts, ValueSink sink, Consumer<int[]> onComplete);
+
+  /** Overwrites the last values that were sealed or opened. No sink or source may call it. */
+  default void eraseBuffers() {}
 }

@@ -85,6 +85,10 @@ final class SlotOpener {
     return count++ * chunk.getSlotBytes();
   }
 
+  void eraseValues() {
+    Arrays.fill(values, (byte) 0);
+  }
+
   /** Passes the authentic values to {@code chunk}. */
   void flushSlots(ChunkRead chunk) {
     if (count == 0) {

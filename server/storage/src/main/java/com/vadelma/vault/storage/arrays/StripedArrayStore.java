@@ -5,6 +5,7 @@ import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.protocol.Request.Put.Stream;
 import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.storage.nodes.NodeTable;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,12 @@ public final class StripedArrayStore implements ArrayStore {
     var write = new LogBatchWrite(context, extent, onComplete);
     write.sendCells(firstCell, cellCount, shares);
     return write;
+  }
+
+  @Override
+  public void eraseBuffers() {
+    Arrays.fill(context.sourceValues, (byte) 0);
+    context.opener.eraseValues();
   }
 
   /** A job's store has no timer, so each bulk transfer applies the changes since the last one. */
