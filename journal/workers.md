@@ -40,3 +40,8 @@ The links for jobs have their own event loop. On the clients' loops, a saturated
   The message is padded to the Bernstein bound for the window's steps. That is calculated at 1.8 MB instead of at most 1.3 for a full shard, or 0.9 KB per operation.
 
 The least loaded worker is chosen by output slots, which are public. Lateness depends on the slots that a job has read and written, which its provider has counted too.
+
+## The question for separate machines
+
+One machine cannot show a network link as the limit. For one shard of 3.75 million records with full pads: what are the latency at 13,125 operations/s and the saturated rate with jobs on workers, on the other gateways and on the leader?
+How long do requests wait after the leader is killed, and after all processes are?
