@@ -306,7 +306,7 @@ class WorkerTest {
     runLoadUntil(() -> countFinishedJobs("w0") > finishedCount + 10);
 
     assertThat(fixture.getCount(Counter.ABANDONED_JOBS)).isZero();
-    assertThat(fixture.shard.getDirectory().getDamagedSlotCount()).isZero();
+    assertThat(fixture.shard.getDirectory().getDamage().listExtents()).isEmpty();
     checkNoRequestFailed();
   }
 
@@ -333,7 +333,7 @@ class WorkerTest {
               }
             });
 
-    runLoadUntil(() -> fixture.shard.getDirectory().getDamagedSlotCount() > 0);
+    runLoadUntil(() -> !fixture.shard.getDirectory().getDamage().listExtents().isEmpty());
     long finishedCount = fixture.getCount(Counter.FINISHED_JOBS);
     runLoadUntil(() -> fixture.getCount(Counter.FINISHED_JOBS) > finishedCount + 20);
 
