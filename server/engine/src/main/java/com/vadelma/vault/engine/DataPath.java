@@ -115,6 +115,10 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     return monitor;
   }
 
+  long getReturnedSlotCount() {
+    return damage.getReturnedSlotCount();
+  }
+
   int countReadyLogCells() {
     return log.countReadyCells();
   }

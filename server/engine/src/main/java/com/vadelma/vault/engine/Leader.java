@@ -21,16 +21,19 @@ import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.engine.records.OperationTracker;
 import com.vadelma.vault.engine.records.RecordService;
 import com.vadelma.vault.engine.refresh.GrowthLimit;
+import com.vadelma.vault.engine.split.SplitService;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.StorageEnvironment;
 import com.vadelma.vault.storage.backup.BackupTail;
 import com.vadelma.vault.storage.backup.BackupWriter;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -82,6 +85,7 @@ final class Leader implements RecordImporter {
   private final ReplicatedLog log;
   private final RecordService records;
   private final OperationTracker tracker;
+  private final SplitService splits;
   private final GrowthLimit growthLimit;
   private @Nullable DataPath dataPath;
   private Phase phase = Phase.BEGINNING;
@@ -91,6 +95,7 @@ final class Leader implements RecordImporter {
   /** {@code onFailure} must stop this leader, and may start another in the same term. */
   Leader(
       EngineEnvironment environment,
+      SplitEnvironment splitEnvironment,
       BackedUpState state,
       CacheReplicator replicator,
       ReplicatedLog log,
@@ -136,7 +141,27 @@ final class Leader implements RecordImporter {
             environment.backgroundExecutor(),
             environment.random());
     tracker = records.getTracker();
-    growthLimit = new GrowthLimit(directory, storage, environment.shardCount());
+    splits =
+        new SplitService(
+            context,
+            splitEnvironment,
+            new LeaderHandoverOperations(this, context, tracker),
+            () -> phase == Phase.SERVING && !storage.hasFoundUnknownExtent());
+    records.connectSplits(splits::isOwner, splits::onWriteApplied);
+    growthLimit =
+        new GrowthLimit(
+            directory,
+            storage,
+            () -> Math.ceilDiv(environment.shardCount().getAsInt(), splits.countParts()),
+            splits::computeUnreservedFraction);
+  }
+
+  SplitService getSplitService() {
+    return splits;
+  }
+
+  long getReturnedSlotCount() {
+    return dataPath == null ? 0 : dataPath.getReturnedSlotCount();
   }
 
   long getEpoch() {
@@ -211,9 +236,23 @@ final class Leader implements RecordImporter {
 
   void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
     backup.recordRequest();
-    RefusalCause cause = findRefusalCause(operation);
+    // A child may wait long for its arrays, and its parent serves meanwhile.
+    RefusalCause cause =
+        splits.isOwner(operation) ? findRefusalCause(operation) : RefusalCause.WRONG_SHARD;
     if (cause == null) {
       records.submit(operation, callback, submissionNanos);
+      context.requestPoll();
+    } else {
+      callback.accept(new Outcome.Refused(cause));
+    }
+  }
+
+  /** Like {@link #submit}, but also for a record that the shard does not own. */
+  void submitOwnOperation(Operation operation, Consumer<Outcome> callback) {
+    backup.recordRequest();
+    RefusalCause cause = findRefusalCause(operation);
+    if (cause == null) {
+      records.submitOwnOperation(operation, callback);
       context.requestPoll();
     } else {
       callback.accept(new Outcome.Refused(cause));
@@ -293,14 +332,15 @@ final class Leader implements RecordImporter {
   }
 
   private void proposeFormat() {
-    if (!hasProposedFormat) {
+    OptionalInt reservedBlockCount = splits.findReservedBlockCount();
+    if (!hasProposedFormat && reservedBlockCount.isPresent()) {
       hasProposedFormat = true;
       proposer.enqueueCommand(
           new Command.Create(
               selectClosingProvider(),
               context.settings.padFormat().getPadBytes(),
               context.settings.dummyRatio(),
-              0),
+              reservedBlockCount.getAsInt()),
           _ -> {});
     }
   }
@@ -333,6 +373,7 @@ final class Leader implements RecordImporter {
     if (dataPath != null) {
       dataPath.getMonitor().sampleProgress();
     }
+    splits.runPeriodicCheck();
     RefusalCause outage = findOutage();
     if (outage == RefusalCause.PROVIDER_UNAVAILABLE || outage == RefusalCause.RECOVERY_REQUIRED) {
       tracker.abandonUnproposed(outage);
@@ -360,7 +401,8 @@ final class Leader implements RecordImporter {
       return outage;
     }
     if (operation instanceof Operation.Store store && phase == Phase.SERVING) {
-      if (isFull() || !growthLimit.admitsStore(store)) {
+      // The space of a child's copy was checked when its split was accepted.
+      if (isFull() || (splits.isActive() && !growthLimit.admitsStore(store))) {
         return RefusalCause.DISK_FULL;
       }
       if (!storage.isWritable()) {
@@ -385,10 +427,11 @@ final class Leader implements RecordImporter {
 
   ShardStatus.LeaderStatus getStatus() {
     RefusalCause cause = findOutage();
-    if (cause == null && phase != Phase.SERVING) {
+    // An inactive child has no clients, and gets its arrays only when its handover starts.
+    if (cause == null && phase != Phase.SERVING && splits.isActive()) {
       cause = phase == Phase.BEGINNING ? RefusalCause.NO_QUORUM : RefusalCause.PROVIDER_UNAVAILABLE;
     }
-    if (cause == null && (isFull() || !growthLimit.admitsBlocks(1))) {
+    if (cause == null && (isFull() || (splits.isActive() && !growthLimit.admitsBlocks(1)))) {
       cause = RefusalCause.DISK_FULL;
     }
     List<ShardStorage.NodeReport> nodes = storage.listNodes();

@@ -3,6 +3,7 @@ package com.vadelma.vault.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.directory.Ownership;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.codec.LogEntryCodec;
@@ -11,16 +12,20 @@ import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.backup.BackedUpState;
 import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.failover.CacheReplicator;
+import com.vadelma.vault.engine.split.SplitCodec;
+import com.vadelma.vault.engine.split.SplitReply;
+import com.vadelma.vault.engine.split.SplitRequest;
+import com.vadelma.vault.engine.split.SplitService;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.shard.api.SplitStatus;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -35,6 +40,7 @@ public final class ObliviousShard implements Shard {
   private static final int MAX_DRAINED_SUBMISSIONS = 256;
 
   private final EngineEnvironment environment;
+  private final SplitEnvironment splitEnvironment;
   private final CacheReplicator replicator;
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
@@ -48,7 +54,13 @@ public final class ObliviousShard implements Shard {
 
   private record Submission(Operation operation, Consumer<Outcome> callback, long nanos) {}
 
+  /** Creates a replica of an initial shard that never splits. */
   public ObliviousShard(EngineEnvironment environment) {
+    this(environment, SplitEnvironment.NONE);
+  }
+
+  public ObliviousShard(EngineEnvironment environment, SplitEnvironment splitEnvironment) {
+    this.splitEnvironment = splitEnvironment;
     this.environment = environment;
     replicator = new CacheReplicator(environment.scheduler(), directory);
   }
@@ -101,6 +113,7 @@ public final class ObliviousShard implements Shard {
   public CompletableFuture<TagListing> listTags(int partition) {
     var tags = new CompletableFuture<TagListing>();
     // Sends a fetch only to pass the barrier, after which applied state is known to be current.
+    // No handover moves hash 0, so only an inactive child refuses this tag as another shard's.
     submit(
         new Operation.Fetch(new RecordTag(0, 0), Precondition.NONE, true),
         outcome -> {
@@ -108,7 +121,10 @@ public final class ObliviousShard implements Shard {
             tags.completeExceptionally(
                 new IllegalStateException("the shard refused: " + refused.cause()));
           } else {
-            tags.complete(new TagListing(directory.listTags(partition), List.of()));
+            Ownership ownership = directory.getOwnership();
+            var ownedTags = new ArrayList<>(directory.listTags(partition));
+            ownedTags.removeIf(ownership::isRelinquished);
+            tags.complete(new TagListing(ownedTags, ownership.listChildren()));
           }
         },
         environment.scheduler().nanoTime());
@@ -137,8 +153,10 @@ public final class ObliviousShard implements Shard {
         findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
             0, countStripedExtents(), MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
-        new ShardStatus.ExtentRange(
-            directory.getOldestPlannedCounter(), directory.getCounterAtLastUse()),
+        leader != null && leader.getSplitService().mayHoldMovedRecords()
+            ? null
+            : new ShardStatus.ExtentRange(
+                directory.getOldestPlannedCounter(), directory.getCounterAtLastUse()),
         leader == null ? null : leader.getStatus());
   }
 
@@ -188,13 +206,35 @@ public final class ObliviousShard implements Shard {
 
   @Override
   public CompletableFuture<SplitStatus> getSplitStatus() {
-    return CompletableFuture.completedFuture(new SplitStatus(true, List.of(), List.of()));
+    return CompletableFuture.supplyAsync(
+        () ->
+            SplitService.buildStatus(
+                splitEnvironment,
+                directory.getOwnership(),
+                leader == null ? null : leader.getSplitService()),
+        environment.scheduler());
   }
 
   @Override
   public CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
-    return CompletableFuture.failedFuture(
-        new UnsupportedOperationException("shards of the oblivious engine cannot be split"));
+    return CompletableFuture.completedFuture(request)
+        .thenApply(SplitCodec::decodeRequest)
+        .thenCompose(this::submitSplitRequest)
+        .thenApply(SplitCodec::encodeReply);
+  }
+
+  private CompletableFuture<SplitReply> submitSplitRequest(SplitRequest request) {
+    var reply = new CompletableFuture<SplitReply>();
+    environment.scheduler().execute(() -> runSplitRequest(request, reply::complete));
+    return reply;
+  }
+
+  private void runSplitRequest(SplitRequest request, Consumer<SplitReply> callback) {
+    if (leader == null) {
+      callback.accept(SplitReply.of(SplitReply.Status.FAILED));
+    } else {
+      leader.getSplitService().handleRequest(request, callback);
+    }
   }
 
   @Override
@@ -250,7 +290,7 @@ public final class ObliviousShard implements Shard {
   public void startLeading(ReplicatedLog log, long term) {
     stopLeading();
     restartLeader = () -> scheduleRestart(log, term);
-    leader = new Leader(environment, state, replicator, log, term, restartLeader);
+    leader = new Leader(environment, splitEnvironment, state, replicator, log, term, restartLeader);
     leader.start();
   }
 

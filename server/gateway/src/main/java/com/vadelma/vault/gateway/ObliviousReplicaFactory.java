@@ -79,7 +79,8 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
                 services.metrics(),
                 services.metrics(),
                 largeRecordThread,
-                snapshotThread));
+                snapshotThread),
+            frontEnd.getSplitTransport().createEnvironment(shard));
     // The job threads outlive the replica, so its jobs must be cancelled before its thread ends.
     resources.add(() -> scheduler.execute(replica::stopLeading));
     return new Replica(replica, scheduler);

@@ -97,7 +97,7 @@ public final class FaultInjector {
   }
 
   /** Injects one fault of any kind, or in half of the calls one that hits the leader. */
-  void injectOneFault() {
+  public void injectOneFault() {
     injectFault(
         cluster.drawElement(
             cluster.random.nextBoolean()

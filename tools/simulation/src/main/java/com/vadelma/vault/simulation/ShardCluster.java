@@ -82,7 +82,7 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
     return new LongOpenHashSet();
   }
 
-  void setKeyring(Keyring keyring) {
+  protected void setKeyring(Keyring keyring) {
     this.keyring = keyring;
   }
 

@@ -58,7 +58,7 @@ public final class SimulatedClients {
   }
 
   /** {@code listShards} gives the shards that a request tries in turn, until one owns its tag. */
-  SimulatedClients(
+  public SimulatedClients(
       ShardCluster<?> cluster,
       HistoryRecorder recorder,
       String idPrefix,

@@ -131,7 +131,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
     disk.setReadFailure(enabled);
   }
 
-  void saveDiskImage() {
+  public void saveDiskImage() {
     diskImage = disk.copyDurableState();
     imageFingerprintsBeforeCorruption = fingerprintsBeforeCorruption;
   }

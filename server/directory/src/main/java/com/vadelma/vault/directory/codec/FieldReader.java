@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 /** Reads what {@link FieldWriter} wrote. */
 final class FieldReader {
   private final ByteBuffer buffer;
-  private long previousVersion;
 
   FieldReader(byte[] bytes) {
     buffer = ByteBuffer.wrap(bytes);
@@ -61,8 +60,7 @@ final class FieldReader {
   }
 
   long readVersion() {
-    previousVersion += readNumber();
-    return previousVersion;
+    return readFixedLong();
   }
 
   /** Returns {@code count} if that many elements can follow, which bounds each allocation. */

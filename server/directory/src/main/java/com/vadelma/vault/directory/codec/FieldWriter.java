@@ -15,7 +15,6 @@ final class FieldWriter {
   static final int CONTINUATION_FLAG = 1 << PAYLOAD_BITS;
 
   private final ByteBuffer buffer;
-  private long previousVersion;
 
   FieldWriter(int maxBytes) {
     buffer = ByteBuffer.allocate(maxBytes);
@@ -53,10 +52,9 @@ final class FieldWriter {
     buffer.put((byte) bits);
   }
 
-  /** Writes the difference from the previous version of the log entry. */
+  /** A variable width would let the backup's size show which stores of a split are cover. */
   void writeVersion(long version) {
-    writeNumber(version - previousVersion);
-    previousVersion = version;
+    writeFixedLong(version);
   }
 
   void writeBytes(byte[] bytes) {

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * gap:        flags (1) | bytes (4)
- * part:       flags (1) | version | offset (4) | bytes (4)
- * store:      flags (1) | tag (12) | version | salt (16) | body bytes (4) | [uploaded bytes (4)]
- *             | bytes (4) | conditions
+ * part:       flags (1) | version (8) | offset (4) | bytes (4)
+ * store:      flags (1) | tag (12) | version (8) | salt (16) | body bytes (4)
+ *             | [uploaded bytes (4)] | bytes (4) | conditions
  * delete:     flags (1) | tag (12) | conditions
  * conditions: [If-Match versions] | [If-None-Match versions] | [idempotency key (20)]
  * </pre>

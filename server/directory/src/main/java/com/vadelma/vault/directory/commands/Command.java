@@ -35,7 +35,7 @@ public sealed interface Command {
    *
    * @param padBytes the stored length of a pad: a share's or a seed's
    * @param dummyRatio the pad period in multiples of the public block count
-   * @param reservedBlockCount the least public block count
+   * @param reservedBlockCount the least public block count until {@link ActivateShard}
    */
   record Create(int closingProvider, int padBytes, double dummyRatio, int reservedBlockCount)
       implements Command {

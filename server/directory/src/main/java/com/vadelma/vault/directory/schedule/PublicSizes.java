@@ -30,7 +30,7 @@ public final class PublicSizes {
   private static final double TAIL_EXPONENT = 28;
 
   private final double dummyRatio;
-  private final int reservedBlockCount;
+  private int reservedBlockCount;
   private int blockCount;
   private int targetBlockCount;
   private double cacheFraction;
@@ -40,8 +40,8 @@ public final class PublicSizes {
 
   public PublicSizes(double dummyRatio, int reservedBlockCount) {
     this.dummyRatio = dummyRatio;
-    this.reservedBlockCount = Math.max(MIN_BLOCK_COUNT, reservedBlockCount);
-    blockCount = roundUp(this.reservedBlockCount);
+    this.reservedBlockCount = reservedBlockCount;
+    blockCount = computeTarget(0);
     targetBlockCount = blockCount;
     updateEvictionPeriod();
   }
@@ -100,12 +100,25 @@ public final class PublicSizes {
   /** Moves N toward {@code actualBlockCount}, by at most one per step, and advances the clock. */
   public void countRound(int readingStepCount, int stepCount, int actualBlockCount) {
     if (actualBlockCount > targetBlockCount || actualBlockCount < SHRINK_FRACTION * blockCount) {
-      targetBlockCount = roundUp(Math.max(actualBlockCount, reservedBlockCount));
+      targetBlockCount = computeTarget(actualBlockCount);
     }
     int growth = Math.min(stepCount, targetBlockCount - blockCount);
     blockCount += growth;
     padClock += Math.max(stepCount, readingStepCount + growth);
     updateEvictionPeriod();
+  }
+
+  private int computeTarget(int actualBlockCount) {
+    return roundUp(Math.max(MIN_BLOCK_COUNT, Math.max(actualBlockCount, reservedBlockCount)));
+  }
+
+  public int getReservedBlockCount() {
+    return reservedBlockCount;
+  }
+
+  /** Lets N follow the block count from the next round on. Snapshots do not record this. */
+  public void endReservation() {
+    reservedBlockCount = 0;
   }
 
   void setCacheFraction(double fraction) {

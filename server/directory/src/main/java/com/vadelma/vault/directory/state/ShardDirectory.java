@@ -83,6 +83,9 @@ public final class ShardDirectory {
     directory.hasFormat = input.readBoolean();
     if (directory.hasFormat) {
       directory.tables = Tables.readFrom(input);
+      if (directory.ownership.isActivated()) {
+        directory.tables.sizes.endReservation();
+      }
     } else {
       directory.skipExtentCountersBelow(input.readLong());
     }
@@ -220,6 +223,7 @@ public final class ShardDirectory {
           toResult(createWriteApplier().applyPlaceholder(placeholder));
       case Command.ActivateShard _ -> {
         ownership.activateShard();
+        tables.sizes.endReservation();
         yield CommandResult.APPLIED;
       }
       case Command.ImportResult(SavedResult result) -> {
@@ -408,6 +412,11 @@ public final class ShardDirectory {
   /** Returns N, the block count from which all sizes follow. */
   public int getPublicBlockCount() {
     return tables.sizes.getBlockCount();
+  }
+
+  /** Returns the least N until the shard is activated, and then 0. */
+  public int getReservedBlockCount() {
+    return tables.sizes.getReservedBlockCount();
   }
 
   public int getDirtyBlockCount() {

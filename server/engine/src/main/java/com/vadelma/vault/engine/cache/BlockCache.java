@@ -3,6 +3,7 @@ package com.vadelma.vault.engine.cache;
 import com.vadelma.vault.common.LinearHashTable;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.SlotId;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.cache.CachedBlock.State;
 import java.util.ArrayList;
@@ -55,9 +56,11 @@ public final class BlockCache {
     linkBlock(streamCursor, pinnedHead);
   }
 
-  /** Returns about the memory that all blocks of the shard would take. */
+  /** Returns about the memory that all blocks of the shard would take, reserved ones included. */
   public static long weighShard(ShardDirectory directory) {
-    return Math.max(directory.getLiveBytes(), (long) MIN_WEIGHT * directory.getBlockCount());
+    return Math.max(
+        Math.max(directory.getLiveBytes(), (long) MIN_WEIGHT * directory.getBlockCount()),
+        (long) StoredArray.SHARE_BYTES * directory.getReservedBlockCount());
   }
 
   public void setCapacityBytes(long byteCount) {

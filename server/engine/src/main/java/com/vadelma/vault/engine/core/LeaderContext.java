@@ -30,6 +30,7 @@ public final class LeaderContext implements Scheduler {
   private Runnable poller = () -> {};
   private boolean isPollScheduled;
   private boolean isActive = true;
+  private boolean isReceivingHandover;
 
   public LeaderContext(
       int shard,
@@ -85,6 +86,15 @@ public final class LeaderContext implements Scheduler {
 
   public boolean isActive() {
     return isActive;
+  }
+
+  /** Returns whether the shard is a child of a split, and does not serve its class yet. */
+  public boolean isReceivingHandover() {
+    return isReceivingHandover;
+  }
+
+  public void setReceivingHandover(boolean isReceiving) {
+    isReceivingHandover = isReceiving;
   }
 
   /** Drops all later tasks of this leader. */

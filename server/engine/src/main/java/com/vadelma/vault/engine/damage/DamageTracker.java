@@ -62,6 +62,7 @@ public final class DamageTracker {
   private final SortedSet<SlotId> unproposedReturns = new TreeSet<>();
 
   private int unappliedReturnCount;
+  private long returnedSlotCount;
   private boolean hasLoggedLimit;
 
   public DamageTracker(
@@ -174,6 +175,11 @@ public final class DamageTracker {
     }
   }
 
+  /** Returns how often a slot has returned to this leader. */
+  public long getReturnedSlotCount() {
+    return returnedSlotCount;
+  }
+
   private boolean hasRoomForCorrection() {
     return correctionsBySlot.size() < computeMaxReturnedCount(directory);
   }
@@ -193,6 +199,7 @@ public final class DamageTracker {
     if (!hasRoomForCorrection() || directory.getDamage().findState(slot) != SlotState.MISSING) {
       return;
     }
+    returnedSlotCount++;
     correctionsBySlot.put(slot, correction);
     if (unproposedReturns.isEmpty()) {
       context.execute(this::proposeReturnedSlots);

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Answers each operation exactly once: with its result, a refusal or "outcome unknown". */
 public final class OperationTracker {
@@ -65,6 +66,17 @@ public final class OperationTracker {
 
   public void abandonAll(RefusalCause cause) {
     List.copyOf(pending).forEach(operation -> abandonOperation(operation, cause));
+  }
+
+  public boolean hasOperation(Predicate<Operation> filter) {
+    return pending.stream().anyMatch(each -> filter.test(each.operation));
+  }
+
+  public void abandonOperations(Predicate<Operation> filter, RefusalCause cause) {
+    pending.stream()
+        .filter(each -> filter.test(each.operation))
+        .toList()
+        .forEach(each -> abandonOperation(each, cause));
   }
 
   /** Refuses the operations that have not reached the log. The others may still get a result. */

@@ -34,6 +34,9 @@ public final class PendingOperation {
   /** The version that an imported store keeps; 0 for a client's operation. */
   long importedVersion;
 
+  /** False for the shard's own operations, which may use records that it does not serve. */
+  boolean isFromClient;
+
   /** A fetch is answered when it has both passed the barrier and found its outcome. */
   boolean hasPassedBarrier;
 

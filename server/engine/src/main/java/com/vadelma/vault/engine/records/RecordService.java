@@ -1,5 +1,6 @@
 package com.vadelma.vault.engine.records;
 
+import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.Barrier;
 import com.vadelma.vault.engine.core.LeaderContext;
@@ -12,7 +13,9 @@ import com.vadelma.vault.storage.backup.DirectoryBackup;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Connects the parts of one leader that know records, and hands each operation to its part. */
 public final class RecordService {
@@ -28,6 +31,7 @@ public final class RecordService {
   /** The operations that arrived before the leader began to serve. */
   private final ArrayDeque<PendingOperation> earlyOperations = new ArrayDeque<>();
 
+  private Predicate<Operation> isOwner = _ -> true;
   private boolean isServing;
 
   public RecordService(
@@ -60,12 +64,31 @@ public final class RecordService {
     return stores;
   }
 
-  /** Until {@link #beginServing}, an operation waits, up to its timeout. */
-  public void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
-    admitOperation(tracker.trackOperation(operation, callback, submissionNanos));
+  /**
+   * Must precede the first operation.
+   *
+   * @param ownerTest decides, once the leader serves, whether a client's operation may run
+   * @param writeListener gets each applied store and delete, in the order of the log
+   */
+  public void connectSplits(
+      Predicate<Operation> ownerTest, BiConsumer<Operation.Write, Result> writeListener) {
+    isOwner = ownerTest;
+    writes.setWriteListener(writeListener);
   }
 
-  /** Like {@link #submit}, but the record keeps {@code version}, which must not be zero. */
+  /** Until {@link #beginServing}, an operation waits, up to its timeout. */
+  public void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
+    PendingOperation pending = tracker.trackOperation(operation, callback, submissionNanos);
+    pending.isFromClient = true;
+    admitOperation(pending);
+  }
+
+  /** Like {@link #submit}, but also for a record that the shard does not own. */
+  public void submitOwnOperation(Operation operation, Consumer<Outcome> callback) {
+    admitOperation(tracker.trackOperation(operation, callback, context.nanoTime()));
+  }
+
+  /** Like {@link #submitOwnOperation}, but the record keeps {@code version}, which is not zero. */
   public void importRecord(Operation.Store store, long version, Consumer<Outcome> callback) {
     if (version == 0) {
       throw new IllegalArgumentException("version 0 denotes an absent record");
@@ -101,6 +124,10 @@ public final class RecordService {
   }
 
   private void dispatchOperation(PendingOperation pending) {
+    if (pending.isFromClient && !isOwner.test(pending.operation)) {
+      tracker.abandonOperation(pending, Outcome.RefusalCause.WRONG_SHARD);
+      return;
+    }
     switch (pending.operation) {
       case Operation.Fetch _ -> fetches.addFetch(pending);
       case Operation.Store store -> stores.addStore(pending, store);

@@ -12,6 +12,7 @@ import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.WriteEffect;
 import com.vadelma.vault.storage.backup.DirectoryBackup;
+import java.util.function.BiConsumer;
 
 /** Decides whether a store or delete may be proposed, and answers it with its applied result. */
 final class WriteProposer {
@@ -22,6 +23,7 @@ final class WriteProposer {
   private final OperationTracker tracker;
   private final FetchTable fetches;
   private final AbsenceVersions absenceVersions;
+  private BiConsumer<Operation.Write, Result> writeListener = (_, _) -> {};
   private long appliedWriteCount;
 
   WriteProposer(
@@ -39,6 +41,10 @@ final class WriteProposer {
     this.tracker = tracker;
     this.fetches = fetches;
     this.absenceVersions = absenceVersions;
+  }
+
+  void setWriteListener(BiConsumer<Operation.Write, Result> listener) {
+    writeListener = listener;
   }
 
   /** A delete writes nothing, so only the barrier shows that all four providers reply. */
@@ -83,6 +89,7 @@ final class WriteProposer {
       absenceVersions.removeVersion(pending.operation.tag());
       fetches.onRecordChanged(pending.operation.tag());
     }
+    writeListener.accept((Operation.Write) pending.operation, result);
     pending.trace.enterStage(Stage.BACKUP, context.nanoTime());
     Runnable answer = () -> tracker.finishOperation(pending, outcome);
     if (outcome instanceof Outcome.Deleted) {

@@ -16,6 +16,7 @@ import com.vadelma.vault.storage.repair.ProviderSpace;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
@@ -47,13 +48,20 @@ public final class GrowthLimit {
   private final ShardStorage storage;
   private final IntSupplier shardCount;
   private final long[] requiredBytes = new long[Membership.PROVIDER_COUNT];
+  private final DoubleSupplier movingFraction;
   private double minSpareRatio = 1 / MAX_USED_FRACTION - 1;
   private boolean hasSpace = true;
 
   /** The arrays have had room for this many blocks, so deletes make room for stores at once. */
   private int highestBlockCount;
 
-  public GrowthLimit(ShardDirectory directory, ShardStorage storage, IntSupplier shardCount) {
+  /** {@code movingFraction} is the part of the shard that a split has yet to write a copy of. */
+  public GrowthLimit(
+      ShardDirectory directory,
+      ShardStorage storage,
+      IntSupplier shardCount,
+      DoubleSupplier movingFraction) {
+    this.movingFraction = movingFraction;
     this.directory = directory;
     this.storage = storage;
     this.shardCount = shardCount;
@@ -67,6 +75,7 @@ public final class GrowthLimit {
     }
     long[] storedBytes = countStoredBytes();
     highestBlockCount = Math.max(highestBlockCount, directory.getBlockCount());
+    double splitGrowth = movingFraction.getAsDouble();
     double maxGrowth = 0;
     hasSpace = true;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
@@ -76,7 +85,7 @@ public final class GrowthLimit {
       ProviderSpace space = storage.measureSpace(provider);
       double pendingBytes =
           shardBytes * space.expansion() * shardCount.getAsInt() + space.incomingBytes();
-      double growth = space.usedBytes() > 0 ? pendingBytes / space.usedBytes() : 0;
+      double growth = space.usedBytes() > 0 ? pendingBytes / space.usedBytes() + splitGrowth : 0;
       hasSpace &= space.spareRatio() >= computeSpareRatio(growth);
       maxGrowth = Math.max(maxGrowth, growth);
     }

@@ -32,6 +32,7 @@ public final class Rounds {
   private final WriteAheadLog log;
   private final JobScheduler jobs;
   private final RoundSizer sizer;
+  private final CoverBacklog coverBacklog;
 
   /** The first steps of the committed rounds whose slots are being read, in order. */
   private final LongArrayList readingSteps = new LongArrayList();
@@ -57,6 +58,7 @@ public final class Rounds {
     this.log = log;
     this.jobs = jobs;
     directory = context.directory;
+    coverBacklog = new CoverBacklog(directory);
     int inheritedSteps =
         directory.listWindowRounds().reversed().stream()
             .limit(MAX_OPEN_ROUNDS)
@@ -86,6 +88,9 @@ public final class Rounds {
   public int computeWriteOnlySteps() {
     int period = directory.getEvictionPeriod();
     int dirtyCount = directory.getDirtyBlockCount() - unappliedWriteBackCount;
+    if (context.isReceivingHandover()) {
+      dirtyCount = Math.max(dirtyCount, coverBacklog.countCells());
+    }
     long lateCells = directory.getOldestDirtyAgeCells() - period;
     long excess = Math.max(dirtyCount - period / 3, lateCells / 4 - unappliedWriteBackCount);
     if (log.isLogFull() || directory.hasDirtyBlockBeforeRefresh()) {
@@ -128,6 +133,7 @@ public final class Rounds {
       return;
     }
     int[] blocks = misses.takeBlocks(readingCount);
+    coverBacklog.onStepsProposed(stepCount);
     unappliedRoundCount++;
     unappliedStepCount += stepCount;
     unappliedWriteBackCount += stepCount - blocks.length;

@@ -15,6 +15,8 @@ final class ContactChecker {
 
   private final Map<Target, LongArrayList> arrivalEventNumbers = new HashMap<>();
 
+  private boolean checksWrites = true;
+
   private record Target(String gateway, RecordTag tag) {}
 
   void onReplyReceived(String gateway, int provider, long sentEventNumber) {
@@ -34,8 +36,16 @@ final class ContactChecker {
     getArrivals(gateway, tag).rem(arrivalEventNumber);
   }
 
+  /** A split proposes writes that no client has sent. */
+  void disableWriteCheck() {
+    checksWrites = false;
+  }
+
   /** A command does not name its request, so it counts as the oldest write of its record. */
   void checkProposedWrite(String gateway, RecordTag tag) {
+    if (!checksWrites) {
+      return;
+    }
     LongArrayList arrivals = getArrivals(gateway, tag);
     Invariant.WRITE_FOLLOWS_CONTACT.check(
         !arrivals.isEmpty() && hasContactedAllProviders(gateway, arrivals.removeLong(0)),

@@ -12,8 +12,11 @@ import com.vadelma.vault.simulation.EventQueue;
 import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.simulation.Scenario;
 import com.vadelma.vault.simulation.ShardCluster;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import com.vadelma.vault.crypto.Keyring;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,14 +46,30 @@ final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
   final CommandChecker commands;
   final SlotDamager damager = new SlotDamager(this);
 
+  /** Given to each gateway that starts afterwards. */
+  SplitEnvironment splitEnvironment = SplitEnvironment.NONE;
+
   ObliviousCluster(
       long seed, Function<RandomGenerator, Scenario> drawScenario, EngineDecorator decorator) {
-    super(seed, drawScenario, new EventQueue(MAX_EVENT_COUNT));
+    this(seed, drawScenario, decorator, new EventQueue(MAX_EVENT_COUNT), null);
+  }
+
+  private ObliviousCluster(
+      long seed, Function<RandomGenerator, Scenario> drawScenario, EngineDecorator decorator, EventQueue events, @Nullable Keyring keyring) {
+    super(seed, drawScenario, events);
+    if (keyring != null) {
+      setKeyring(keyring);
+    }
     this.decorator = decorator;
     extents = new ExtentChecker(getKeyring(), this::getCommittedDirectory);
     commands = new CommandChecker(this::getKeyring, extents, contacts);
     network.setListener(extents);
     log.setListener(commands);
+  }
+
+  /** Returns another shard with this clock and keyring, and with its own nodes and checkers. */
+  ObliviousCluster createSiblingShard() {
+    return new ObliviousCluster(random.nextLong(), _ -> scenario, decorator, events, getKeyring());
   }
 
   ShardDirectory getCommittedDirectory() {

@@ -86,7 +86,7 @@ final class ObliviousGateway implements SimulatedReplica {
                 new ShardMetrics() {},
                 StorageMetrics.NONE,
                 new DelayedScheduler(process, cluster.random, MAX_ENCRYPTION_DELAY_NANOS),
-                new DelayedScheduler(process, cluster.random, MAX_ENCRYPTION_DELAY_NANOS)));
+                new DelayedScheduler(process, cluster.random, MAX_ENCRYPTION_DELAY_NANOS)), cluster.splitEnvironment);
     var stateMachine = new DecoratedStateMachine(shard, cluster.decorator);
     return new Incarnation(process, shard, cluster.log.addMember(name, process, stateMachine));
   }
@@ -138,6 +138,10 @@ final class ObliviousGateway implements SimulatedReplica {
   @Override
   public boolean believesItLeads() {
     return current.member().believesItLeads();
+  }
+
+  ObliviousShard getShard() {
+    return current.shard();
   }
 
   WarmState getWarmState() {

@@ -1,0 +1,176 @@
+package com.vadelma.vault.simulation.oblivious;
+
+import com.vadelma.vault.directory.Handover;
+import com.vadelma.vault.directory.HashClass;
+import com.vadelma.vault.directory.Ownership;
+import com.vadelma.vault.shard.api.Shard;
+import com.vadelma.vault.simulation.Invariant;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.SplitEnvironment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Four simulated shards on one clock. Shard 0 splits into three, and its first child then splits
+ * into two. Each shard has its own nodes, so all checkers of a single shard apply to it.
+ */
+final class SplitCluster {
+  private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Longer than a parent's timeout, so that a request can arrive after its retry. */
+  private static final long MAX_MESSAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final List<Edge> EDGES =
+      List.of(
+          new Edge(0, new Handover(1, new HashClass(1, 3))),
+          new Edge(0, new Handover(2, new HashClass(2, 3))),
+          new Edge(1, new Handover(3, new HashClass(4, 6))));
+
+  final List<ObliviousCluster> shards = new ArrayList<>();
+  final ObliviousCluster root;
+  private boolean isSplitPlanned;
+  private double messageFaultProbability;
+
+  private record Edge(int parent, Handover handover) {}
+
+  SplitCluster(ObliviousCluster root, UnaryOperator<SplitEnvironment.Transport> decorator) {
+    this.root = root;
+    for (int index = 0; index <= EDGES.size(); index++) {
+      int shardIndex = index;
+      ObliviousCluster shard = index == 0 ? root : root.createSiblingShard();
+      shard.splitEnvironment =
+          new SplitEnvironment(
+              () -> shardIndex == 0,
+              () -> listHandovers(shardIndex),
+              decorator.apply(this::sendRequest));
+      shard.contacts.disableWriteCheck();
+      shards.add(shard);
+    }
+    startShard(root);
+  }
+
+  private static void startShard(ObliviousCluster shard) {
+    shard.startNodes();
+    new SuccessorStreams(shard).updateStreams();
+  }
+
+  void startSplit() {
+    shards.stream().skip(1).forEach(SplitCluster::startShard);
+    isSplitPlanned = true;
+    checkOwnershipPeriodically();
+  }
+
+  /** Makes each message between shards, with {@code probability}, late or lost. */
+  void setMessageFaultProbability(double probability) {
+    messageFaultProbability = probability;
+  }
+
+  /** Returns the shards that own {@code tag} at some time, in random order. */
+  List<ObliviousCluster> listShards(RecordTag tag) {
+    List<ObliviousCluster> owners = listOwners(tag);
+    Collections.shuffle(owners, root.random);
+    return owners;
+  }
+
+  /** Returns the shards that own {@code tag} at some time, each parent before its child. */
+  List<ObliviousCluster> listOwners(RecordTag tag) {
+    var owners = new ArrayList<>(List.of(root));
+    for (Edge edge : EDGES) {
+      if (isSplitPlanned && edge.handover().hashClass().containsTag(tag)) {
+        owners.add(shards.get(edge.handover().child()));
+      }
+    }
+    return owners;
+  }
+
+  /** Returns a number that changes with each committed step of any handover. */
+  int countCommittedSteps() {
+    int stepCount = 0;
+    for (Edge edge : EDGES) {
+      stepCount += getState(edge).ordinal() + (isChildActive(edge) ? 1 : 0);
+    }
+    return stepCount;
+  }
+
+  boolean isSplitFinished() {
+    return EDGES.stream().allMatch(edge -> getState(edge) == Handover.State.FINISHED);
+  }
+
+  /** Returns the parent or the child of a handover that is cutting over, or else any shard. */
+  ObliviousCluster drawBusyShard() {
+    for (Edge edge : EDGES) {
+      if (getState(edge) == Handover.State.FROZEN || getState(edge) == Handover.State.DROPPING) {
+        return shards.get(root.random.nextBoolean() ? edge.parent() : edge.handover().child());
+      }
+    }
+    return root.drawElement(shards);
+  }
+
+  void checkRecordPlacement() {
+    for (ObliviousCluster shard : shards) {
+      Invariant.SHARD_HOLDS_ONLY_ITS_RECORDS.check(
+          IntStream.range(0, Shard.PARTITION_COUNT)
+              .mapToObj(shard.getCommittedDirectory()::listTags)
+              .flatMap(List::stream)
+              .allMatch(tag -> listOwners(tag).getLast().equals(shard)),
+          () -> "shard " + shards.indexOf(shard) + " holds a record of another shard");
+    }
+  }
+
+  private void checkOwnershipPeriodically() {
+    for (Edge edge : EDGES) {
+      Handover.State state = getState(edge);
+      Invariant.ONE_SHARD_SERVES_A_HASH.check(
+          state != Handover.State.COPYING || !isChildActive(edge), edge::toString);
+      Invariant.DROP_FOLLOWS_ACTIVATION.check(
+          state.compareTo(Handover.State.DROPPING) < 0 || isChildActive(edge), edge::toString);
+    }
+    root.events.schedule(CHECK_PERIOD_NANOS, this::checkOwnershipPeriodically);
+  }
+
+  private Handover.State getState(Edge edge) {
+    return getOwnership(edge.parent()).getState(edge.handover());
+  }
+
+  private boolean isChildActive(Edge edge) {
+    return getOwnership(edge.handover().child()).isActivated();
+  }
+
+  private Ownership getOwnership(int shard) {
+    return shards.get(shard).getCommittedDirectory().getOwnership();
+  }
+
+  private List<Handover> listHandovers(int parent) {
+    return EDGES.stream()
+        .filter(edge -> isSplitPlanned && edge.parent() == parent)
+        .map(Edge::handover)
+        .toList();
+  }
+
+  private CompletableFuture<byte[]> sendRequest(int child, byte[] request) {
+    var result = new CompletableFuture<byte[]>();
+    sendMessage(
+        () -> {
+          var _ =
+              shards
+                  .get(child)
+                  .drawLeader().getShard()
+                  .handleSplitRequest(request)
+                  .thenAccept(reply -> sendMessage(() -> result.complete(reply)));
+        });
+    return result;
+  }
+
+  private void sendMessage(Runnable delivery) {
+    if (root.random.nextDouble() >= messageFaultProbability) {
+      root.events.schedule(root.network.drawLatency(), delivery);
+    } else if (root.random.nextBoolean()) {
+      root.events.schedule(root.random.nextLong(MAX_MESSAGE_DELAY_NANOS), delivery);
+    }
+  }
+}
