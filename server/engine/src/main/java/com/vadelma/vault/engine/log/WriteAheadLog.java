@@ -16,6 +16,8 @@ import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
+import com.vadelma.vault.directory.commands.LoggedWrite;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,8 @@ public final class WriteAheadLog {
 
   /** The cells of the batches that are sent or proposed, and so not yet in the directory. */
   private int unappliedCells;
+
+  private long loggedBlockBound;
 
   private static final class Batch {
     final BatchContents contents;
@@ -102,6 +106,11 @@ public final class WriteAheadLog {
   public int countReadyCells() {
     return supply.countReadyExtents() * LogExtent.CELL_COUNT
         + (current == null ? 0 : LogExtent.CELL_COUNT - current.nextCell);
+  }
+
+  /** Returns the sum over the proposed batches of their cells, or their blocks if those are more. */
+  public long getLoggedBlockBound() {
+    return loggedBlockBound;
   }
 
   /** Writes the pads of later batches. Returns whether it began to. */
@@ -258,12 +267,18 @@ public final class WriteAheadLog {
 
   private void proposeBatch(Batch batch) {
     proposedBatches.add(batch);
+    List<LoggedWrite> loggedWrites = batch.contents.proposeWrites();
+    int blockCount = 0;
+    for (LoggedWrite write : loggedWrites) {
+      blockCount += Math.ceilDiv(write.byteCount(), SHARE_BYTES);
+    }
+    loggedBlockBound += Math.max(batch.cellCount, blockCount);
     proposer.enqueueCommand(
         new Command.AppendLog(
             batch.extent.extent.name(),
             batch.firstCell,
             batch.cellCount,
-            batch.contents.proposeWrites()),
+            loggedWrites),
         this::onBatchApplied);
     if (batch.isLate) {
       proposer.expediteLogEntry();

@@ -1,29 +1,25 @@
 package com.vadelma.vault.engine.rounds;
 
-import com.vadelma.vault.directory.extents.StoredArray;
-import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.log.WriteAheadLog;
 
 /**
- * Counts the blocks that would be dirty if every logged cell held one. A child takes write-only
- * steps for these while its parent copies to it. Otherwise the times of its jobs would show which
- * of its log batches were cover, and so which records move.
+ * Bounds the blocks that would be dirty if every logged write had taken effect. A child takes
+ * write-only steps for these while its parent copies to it. Otherwise the times of its jobs would
+ * show which of its log batches were cover, and so which records move.
  */
 final class CoverBacklog {
-  private final ShardDirectory directory;
+  private final WriteAheadLog log;
+  private long steppedCount;
 
-  /** The log offset up to which steps have been proposed. */
-  private long steppedOffset;
-
-  CoverBacklog(ShardDirectory directory) {
-    this.directory = directory;
-    steppedOffset = directory.getLogEndOffset();
+  CoverBacklog(WriteAheadLog log) {
+    this.log = log;
   }
 
-  int countCells() {
-    return (int) ((directory.getLogEndOffset() - steppedOffset) / StoredArray.SHARE_BYTES);
+  int countBlocks() {
+    return Math.clamp(log.getLoggedBlockBound() - steppedCount, 0, Integer.MAX_VALUE);
   }
 
   void onStepsProposed(int stepCount) {
-    steppedOffset += (long) Math.min(stepCount, countCells()) * StoredArray.SHARE_BYTES;
+    steppedCount += Math.min(stepCount, countBlocks());
   }
 }

@@ -58,7 +58,7 @@ public final class Rounds {
     this.log = log;
     this.jobs = jobs;
     directory = context.directory;
-    coverBacklog = new CoverBacklog(directory);
+    coverBacklog = new CoverBacklog(log);
     int inheritedSteps =
         directory.listWindowRounds().reversed().stream()
             .limit(MAX_OPEN_ROUNDS)
@@ -89,7 +89,7 @@ public final class Rounds {
     int period = directory.getEvictionPeriod();
     int dirtyCount = directory.getDirtyBlockCount() - unappliedWriteBackCount;
     if (context.isReceivingHandover()) {
-      dirtyCount = Math.max(dirtyCount, coverBacklog.countCells());
+      dirtyCount = Math.max(dirtyCount, coverBacklog.countBlocks());
     }
     long lateCells = directory.getOldestDirtyAgeCells() - period;
     long excess = Math.max(dirtyCount - period / 3, lateCells / 4 - unappliedWriteBackCount);

@@ -120,7 +120,6 @@ public final class ShardSplitter implements AutoCloseable {
     if (shardMap.get().countShards() == target.shardCount()) {
       return target;
     }
-    new EngineLimits(config).checkSplit();
     // A child on an earlier release cannot list its placeholders, so its parent would never finish.
     if (!shardMap.areAllGatewaysUpgraded() || !supportsPlaceholdersEverywhere()) {
       throw new ProblemException(

@@ -8,6 +8,7 @@ import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.routing.ShardMap;
+import com.vadelma.vault.network.ChildShard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,21 +30,56 @@ record SpaceCheck(ClusterReport report) {
 
   private static final int BYTES_PER_MIB = 1 << 20;
 
+  /** What an oblivious shard without records needs at a provider, before parity. */
+  private static final long EMPTY_SHARD_BYTES = 100L * BYTES_PER_MIB;
+
+  /** Oblivious shards refuse to grow beyond this fraction, which their jobs need as a margin. */
+  private static final double MAX_USED_FRACTION = 0.8;
+
   /** Returns why the providers cannot hold a second copy of the records that {@code plan} moves. */
   List<String> listSplitObstacles(
       ShardMap plan, Function<String, PostgresqlConnection> settingsReader) {
-    double movingFraction =
-        plan.listUnsettledChildren().stream().mapToDouble(child -> 1.0 / child.modulus()).sum();
-    return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .mapToObj(
-            provider ->
-                findObstacle(report.membership(), provider, 1 + movingFraction)
-                    .or(
-                        () ->
-                            findPostgresqlObstacle(
-                                report.membership(), provider, 1 + movingFraction, settingsReader)))
-        .flatMap(Optional::stream)
-        .toList();
+    var obstacles = new ArrayList<String>();
+    Membership membership = report.membership();
+    for (int index = 0; index < Membership.PROVIDER_COUNT; index++) {
+      int provider = index;
+      double growthFactor = computeSplitGrowthFactor(plan, provider);
+      findObstacle(membership, provider, growthFactor)
+          .or(() -> findPostgresqlObstacle(membership, provider, growthFactor, settingsReader))
+          .or(() -> findUnknownCapacity(provider, settingsReader))
+          .ifPresent(obstacles::add);
+    }
+    return obstacles;
+  }
+
+  private double computeSplitGrowthFactor(ShardMap plan, int provider) {
+    List<ChildShard> children = plan.listUnsettledChildren();
+    double movingFraction = children.stream().mapToDouble(child -> 1.0 / child.modulus()).sum();
+    double presentBytes = sumLeaderEstimates(provider).orElse(0.0);
+    if (presentBytes == 0) {
+      return 1 + movingFraction;
+    }
+    // The closing role rotates, so a child may need here what its parent needs at any provider.
+    double maxBytes =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToDouble(each -> sumLeaderEstimates(each).orElse(0.0))
+            .max()
+            .orElseThrow();
+    double childBytes = movingFraction * maxBytes + (double) children.size() * EMPTY_SHARD_BYTES;
+    return (1 + childBytes / presentBytes) / MAX_USED_FRACTION;
+  }
+
+  /** A split cannot be cancelled, and an oblivious shard stops when its jobs find no space. */
+  private Optional<String> findUnknownCapacity(
+      int provider, Function<String, PostgresqlConnection> settingsReader) {
+    return report.membership().listActiveNodes(provider).stream()
+        .filter(
+            node ->
+                node.kind() == StorageKind.POSTGRESQL
+                    && sumLeaderEstimates(provider).isPresent()
+                    && settingsReader.apply(node.name()).capacityMib() == null)
+        .map(node -> "the free space of " + node.name() + " is unknown; set its capacity_mib first")
+        .findFirst();
   }
 
   /**
