@@ -61,7 +61,6 @@ class ObliviousRecordsTest {
       cluster.storeRecords(records);
       assertThat(cluster.sumMetric("vadelma_finished_jobs_total")).isPositive();
 
-      assertRefused(cluster.runCli("shards", "split", "--to=4"), "cannot split");
       cluster.nodes.killAll();
       cluster.nodes.startAll();
 
@@ -107,10 +106,5 @@ class ObliviousRecordsTest {
                 .withBody("{\"resourceType\":\"Patient\",\"active\":true}".getBytes(UTF_8)));
     assertThat(response.getStatus()).isEqualTo(201);
     return response;
-  }
-
-  private static void assertRefused(CommandResult result, String reason) {
-    assertThat(result.exitCode()).isNotZero();
-    assertThat(result.errorText()).contains("the oblivious engine " + reason);
   }
 }

@@ -4,6 +4,7 @@ import static com.vadelma.vault.directory.extents.StoredArray.SHARE_BYTES;
 
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.commands.LoggedWrite;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.Barrier;
@@ -17,7 +18,6 @@ import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import com.vadelma.vault.directory.commands.LoggedWrite;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +108,9 @@ public final class WriteAheadLog {
         + (current == null ? 0 : LogExtent.CELL_COUNT - current.nextCell);
   }
 
-  /** Returns the sum over the proposed batches of their cells, or their blocks if those are more. */
+  /**
+   * Returns the sum over the proposed batches of their cells, or their blocks if those are more.
+   */
   public long getLoggedBlockBound() {
     return loggedBlockBound;
   }
@@ -275,10 +277,7 @@ public final class WriteAheadLog {
     loggedBlockBound += Math.max(batch.cellCount, blockCount);
     proposer.enqueueCommand(
         new Command.AppendLog(
-            batch.extent.extent.name(),
-            batch.firstCell,
-            batch.cellCount,
-            loggedWrites),
+            batch.extent.extent.name(), batch.firstCell, batch.cellCount, loggedWrites),
         this::onBatchApplied);
     if (batch.isLate) {
       proposer.expediteLogEntry();

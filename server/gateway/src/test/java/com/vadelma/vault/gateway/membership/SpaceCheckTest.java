@@ -9,6 +9,7 @@ import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.routing.ShardMap;
+import com.vadelma.vault.shard.api.EngineStatus;
 import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SpaceCheckTest {
   private final TestCluster cluster = new TestCluster();
   private final Map<String, NodeReport> nodeReports = new HashMap<>();
+  private List<ClusterReport.ShardReport> shardReports = List.of();
 
   SpaceCheckTest() {
     cluster.nodes.forEach(node -> setSpace(node, 60, 100));
@@ -186,6 +188,40 @@ class SpaceCheckTest {
         .allMatch(obstacle -> obstacle.contains("would need 315 MiB"));
   }
 
+  /** Half of 60 MiB moves, the child needs 100 MiB in any case, and 20% must stay free. */
+  @ParameterizedTest
+  @CsvSource({"187, 1", "188, 0"})
+  void obliviousChildMayNeedAtEachProviderWhatItsParentNeedsAtAny(long capacityMib, int count) {
+    setObliviousShard();
+    setNodes(0, 3, 20, capacityMib);
+    cluster.nodes.stream()
+        .filter(node -> node.provider() > 0)
+        .forEach(node -> setSpace(node, 60, 1000));
+
+    assertThat(
+            new SpaceCheck(createReport())
+                .listSplitObstacles(ShardMap.createInitial(1).planSplit(2), _ -> null))
+        .hasSize(count);
+  }
+
+  @Test
+  void obliviousSplitNeedsThePostgresqlMembersCapacity() {
+    setObliviousShard();
+    cluster.nodes.forEach(node -> setSpace(node, 60, 1000));
+
+    assertThat(listPostgresqlSplitObstacles(null))
+        .containsExactly("the free space of p0-pg is unknown; set its capacity_mib first");
+    assertThat(listPostgresqlSplitObstacles(1000L)).isEmpty();
+  }
+
+  /** Provider 1 has the closing shares. */
+  private void setObliviousShard() {
+    List<Long> requiredBytes = List.of(20L << 20, 60L << 20, 20L << 20, 20L << 20);
+    cluster.engine =
+        new EngineStatus(0, 0, 0, 0, 0, 0, 0, false, false, 0, List.of(), requiredBytes);
+    shardReports = cluster.createReport().shards();
+  }
+
   /** Adds or updates the nodes of provider 0 from {@code startIndex} to before {@code endIndex}. */
   private void setNodes(int startIndex, int endIndex, long usedMib, long capacityMib) {
     for (int index = startIndex; index < endIndex; index++) {
@@ -225,7 +261,7 @@ class SpaceCheckTest {
         null,
         List.of(),
         List.of(),
-        List.of(),
+        shardReports,
         List.of(),
         List.copyOf(nodeReports.values()),
         cluster.getMembership(),

@@ -1,6 +1,7 @@
 package com.vadelma.vault.simulation.oblivious;
 
 import com.vadelma.vault.crypto.ArrayLabels;
+import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.backup.ShardRecovery;
 import com.vadelma.vault.history.Workload;
@@ -8,20 +9,19 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.provider.StorageSettings;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.simulation.EventQueue;
 import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.simulation.Scenario;
 import com.vadelma.vault.simulation.ShardCluster;
-import com.vadelma.vault.shard.api.SplitEnvironment;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import com.vadelma.vault.crypto.Keyring;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster and the checkers of one seed of the oblivious engine. */
 final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
@@ -55,7 +55,11 @@ final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
   }
 
   private ObliviousCluster(
-      long seed, Function<RandomGenerator, Scenario> drawScenario, EngineDecorator decorator, EventQueue events, @Nullable Keyring keyring) {
+      long seed,
+      Function<RandomGenerator, Scenario> drawScenario,
+      EngineDecorator decorator,
+      EventQueue events,
+      @Nullable Keyring keyring) {
     super(seed, drawScenario, events);
     if (keyring != null) {
       setKeyring(keyring);
@@ -90,8 +94,14 @@ final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
               events.runUntil(timeoutNanos, () -> !responses.isEmpty());
               callback.accept(responses.getFirst());
             });
+    // A child starts its backup with its arrays, which it creates only when its handover starts.
+    boolean needsBackup =
+        splitEnvironment.isSettled().getAsBoolean()
+            || getCommittedDirectory().getRecordCount() > 0
+            || getCommittedDirectory().getOwnership().isActivated();
     Invariant.RECOVERY_KEEPS_DELETES.check(
-        recovered.backup().damage().isEmpty(), recovered.backup().damage()::toString);
+        !needsBackup || recovered.backup().damage().isEmpty(),
+        recovered.backup().damage()::toString);
     var checkpoint = new ByteArrayOutputStream();
     recovered.state().captureCheckpoint().writeTo(checkpoint);
     commands.restartFrom(recovered.state().directory());

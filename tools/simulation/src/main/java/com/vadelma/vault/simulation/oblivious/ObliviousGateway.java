@@ -86,7 +86,8 @@ final class ObliviousGateway implements SimulatedReplica {
                 new ShardMetrics() {},
                 StorageMetrics.NONE,
                 new DelayedScheduler(process, cluster.random, MAX_ENCRYPTION_DELAY_NANOS),
-                new DelayedScheduler(process, cluster.random, MAX_ENCRYPTION_DELAY_NANOS)), cluster.splitEnvironment);
+                new DelayedScheduler(process, cluster.random, MAX_ENCRYPTION_DELAY_NANOS)),
+            cluster.splitEnvironment);
     var stateMachine = new DecoratedStateMachine(shard, cluster.decorator);
     return new Incarnation(process, shard, cluster.log.addMember(name, process, stateMachine));
   }

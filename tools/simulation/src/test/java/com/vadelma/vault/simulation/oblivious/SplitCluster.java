@@ -3,10 +3,10 @@ package com.vadelma.vault.simulation.oblivious;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.HashClass;
 import com.vadelma.vault.directory.Ownership;
-import com.vadelma.vault.shard.api.Shard;
-import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.simulation.Invariant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -159,7 +159,8 @@ final class SplitCluster {
           var _ =
               shards
                   .get(child)
-                  .drawLeader().getShard()
+                  .drawLeader()
+                  .getShard()
                   .handleSplitRequest(request)
                   .thenAccept(reply -> sendMessage(() -> result.complete(reply)));
         });

@@ -1,21 +1,21 @@
 package com.vadelma.vault.simulation.oblivious;
 
+import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.history.Rule;
 import com.vadelma.vault.history.Violation;
 import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.simulation.FaultInjector;
 import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.simulation.Scenario;
 import com.vadelma.vault.simulation.SimulatedClients;
 import com.vadelma.vault.simulation.SimulatedStorageNode;
-import com.vadelma.vault.simulation.FaultInjector;
-import com.vadelma.vault.common.ShardSettings.PadFormat;
-import java.util.random.RandomGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 
 /**
  * One deterministic run of a {@link SplitCluster}'s three handovers under load. Depending on the
@@ -50,7 +50,8 @@ final class SplitSimulation {
   static Scenario drawScenario(Scenario.Kind kind, RandomGenerator random) {
     return new Scenario(
         kind,
-        ObliviousScenarios.createSettings(PadFormat.SEED, random.nextInt(15_000, 40_000), 86_400, 60),
+        ObliviousScenarios.createSettings(
+            PadFormat.SEED, random.nextInt(15_000, 40_000), 86_400, 60),
         3,
         random.nextInt(3, 5),
         random.nextInt(8, 120),
@@ -107,8 +108,7 @@ final class SplitSimulation {
     cluster.checkRecordPlacement();
     for (ObliviousCluster shard : cluster.shards) {
       shard.gateways.forEach(
-          gateway ->
-              shard.commands.checkReplica(gateway.getName(), gateway.catchUpDirectory()));
+          gateway -> shard.commands.checkReplica(gateway.getName(), gateway.catchUpDirectory()));
     }
   }
 

@@ -3,11 +3,11 @@ package com.vadelma.vault.simulation.oblivious;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.vadelma.vault.history.HistoryRecorder;
-import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.engine.split.SplitCodec;
 import com.vadelma.vault.engine.split.SplitReply;
 import com.vadelma.vault.engine.split.SplitRequest;
+import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.simulation.Scenario;
 import com.vadelma.vault.simulation.SimulatedClients;
 import java.util.List;
@@ -66,7 +66,11 @@ class SplitSimulationTest {
 
   @Test
   void checkerDetectsRecordsThatRemainInTheParent() {
-    var root = new ObliviousCluster(0, random -> SplitSimulation.drawScenario(Scenario.Kind.NO_FAULTS, random), EngineDecorator.NONE);
+    var root =
+        new ObliviousCluster(
+            0,
+            random -> SplitSimulation.drawScenario(Scenario.Kind.NO_FAULTS, random),
+            EngineDecorator.NONE);
     var cluster = new SplitCluster(root, UnaryOperator.identity());
     new SimulatedClients(root, new HistoryRecorder(0, root.events::getNowNanos), "r")
         .storeAllRecords(TimeUnit.SECONDS.toNanos(20));
