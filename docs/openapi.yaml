@@ -492,6 +492,52 @@ paths:
         "204": {description: Revoked.}
         4XX: {$ref: "#/components/responses/Rejected"}
         5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/issuers:
+    get:
+      operationId: listIssuers
+      summary: List the identity providers
+      responses:
+        "200":
+          description: The issuers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [issuers, version]
+                additionalProperties: true
+                properties:
+                  issuers: {type: array, items: {$ref: "#/components/schemas/ListedIssuer"}}
+                  version: {type: integer, format: int64, description: That of the credentials.}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/admin/issuers/{name}:
+    put:
+      operationId: setIssuer
+      summary: Accept the JWTs of an identity provider, or replace its settings
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: Vadelma-Expected-Version, in: header, schema: {type: integer, format: int64}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Issuer"}
+      responses:
+        "200":
+          description: Set.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ListedIssuer"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+    delete:
+      operationId: removeIssuer
+      summary: End the tokens of an identity provider
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: Removed.}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
   /v1/admin/keys:
     get:
       operationId: getKeys
@@ -775,6 +821,31 @@ components:
         requests_per_second: {type: integer, minimum: 0, description: 0 means no limit.}
         expires_at: {type: string, format: date-time}
         id: {type: string, readOnly: true, description: The credential's id in the audit log.}
+    Issuer:
+      type: object
+      description: It needs either jwks_uri or jwks. access-and-audit.md explains the keys.
+      required: [issuer, audience]
+      additionalProperties: true
+      properties:
+        issuer: {type: string}
+        audience: {type: string}
+        jwks_uri: {type: string}
+        jwks_ca: {type: string}
+        jwks: {type: object, additionalProperties: true}
+        prefix_claim: {type: string}
+        hospitals: {type: array, items: {type: string}}
+        requests_per_second: {type: integer, minimum: 0}
+        cors_origins: {type: array, items: {type: string}}
+        authorization_endpoint: {type: string}
+        token_endpoint: {type: string}
+    ListedIssuer:
+      type: object
+      required: [name, settings]
+      additionalProperties: true
+      properties:
+        name: {type: string}
+        settings: {$ref: "#/components/schemas/Issuer"}
+        key_error: {type: string, description: Why this gateway's last fetch of jwks_uri failed.}
     KeyringCopy:
       type: object
       required: [saved_keyring]

@@ -99,6 +99,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 ## Interfaces and operations
 
 - [Requests without a valid token](anonymous-requests.md)
+- [Tokens of identity providers](identity-providers.md)
 - [The audit log](audit-log.md)
 - [Fetching several records in one request](batch-get.md)
 - [The FHIR endpoint](fhir.md)

@@ -10,10 +10,12 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +24,35 @@ import org.jspecify.annotations.Nullable;
  * them.
  *
  * @param version increases with each change
+ * @param issuers the identity providers by name; null for none
  */
-public record Credentials(long version, List<Credential> credentials) {
+public record Credentials(
+    long version,
+    List<Credential> credentials,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedMap<String, Issuer> issuers) {
   private static final int TOKEN_BYTES = 32;
 
   /** Looking a digest up takes longer than hashing a token, which each request does. */
   private static final ThreadLocal<MessageDigest> TOKEN_DIGESTS =
       ThreadLocal.withInitial(Credentials::createDigest);
+
+  public Credentials(long version, List<Credential> credentials) {
+    this(version, credentials, null);
+  }
+
+  public SortedMap<String, Issuer> listIssuers() {
+    return issuers == null ? Collections.emptySortedMap() : issuers;
+  }
+
+  /** Returns the next version, with the same issuers. */
+  public Credentials replaceCredentials(List<Credential> newCredentials) {
+    return new Credentials(version + 1, newCredentials, issuers);
+  }
+
+  /** Returns the next version, with the same credentials. */
+  public Credentials replaceIssuers(SortedMap<String, Issuer> newIssuers) {
+    return new Credentials(version + 1, credentials, newIssuers.isEmpty() ? null : newIssuers);
+  }
 
   /** What a credential may do. */
   public enum Right {
@@ -95,17 +119,19 @@ public record Credentials(long version, List<Credential> credentials) {
       @Nullable String clusterId,
       @Nullable String sha256,
       long version,
-      List<Credential> credentials) {}
+      List<Credential> credentials,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedMap<String, Issuer> issuers) {}
 
   public static Credentials read(Path file) {
     Content content = ChecksummedFiles.readFile(file, Content.class);
-    return new Credentials(content.version(), content.credentials());
+    return new Credentials(content.version(), content.credentials(), content.issuers());
   }
 
   public void writeDurably(Path file, String clusterId) throws IOException {
     ChecksummedFiles.writeFileDurably(
         file,
-        new Content(ChecksummedFiles.FORMAT_VERSION, clusterId, null, version, credentials),
+        new Content(
+            ChecksummedFiles.FORMAT_VERSION, clusterId, null, version, credentials, issuers),
         clusterId);
   }
 

@@ -8,8 +8,12 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import javax.net.ssl.TrustManagerFactory;
@@ -36,17 +40,33 @@ public final class PemFiles {
     }
   }
 
+  /** Returns whether the EC or RSA keys belong together. */
+  public static boolean isKeyPair(PublicKey publicKey, PrivateKey privateKey)
+      throws GeneralSecurityException {
+    var algorithm =
+        Signature.getInstance(publicKey instanceof RSAKey ? "SHA256withRSA" : "SHA256withECDSA");
+    algorithm.initSign(privateKey);
+    byte[] signature = algorithm.sign();
+    algorithm.initVerify(publicKey);
+    return algorithm.verify(signature);
+  }
+
   /** Returns a trust manager whose only anchor is the certificate in {@code authorityFile}. */
   public static X509TrustManager readTrustManager(Path authorityFile) {
+    return createTrustManager(readCertificate(authorityFile));
+  }
+
+  /** Returns a trust manager whose only anchor is {@code authority}. */
+  public static X509TrustManager createTrustManager(Certificate authority) {
     try {
       var anchors = KeyStore.getInstance("PKCS12");
       anchors.load(null, null);
-      anchors.setCertificateEntry("authority", readCertificate(authorityFile));
+      anchors.setCertificateEntry("authority", authority);
       var factory = TrustManagerFactory.getInstance("PKIX");
       factory.init(anchors);
       return (X509TrustManager) factory.getTrustManagers()[0];
     } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalStateException("cannot create a trust manager for " + authorityFile, e);
+      throw new IllegalStateException("cannot create a PKIX trust manager", e);
     }
   }
 
@@ -58,7 +78,7 @@ public final class PemFiles {
         file, "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n");
   }
 
-  static byte[] readBlock(Path file) {
+  public static byte[] readBlock(Path file) {
     return Base64.getMimeDecoder()
         .decode(ConfigFiles.readText(file).replaceAll("-----[A-Z0-9 ]+-----", ""));
   }

@@ -5,8 +5,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.PrivateKey;
-import java.security.PublicKey;
-import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
@@ -25,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReloadingKeyManager extends X509ExtendedKeyManager {
   private static final Logger LOG = LoggerFactory.getLogger(ReloadingKeyManager.class);
-  private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record KeyMaterial(X509Certificate certificate, PrivateKey privateKey) {
@@ -82,7 +79,7 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
     }
     PrivateKey privateKey = PemFiles.readPrivateKey(keyFile);
     if (!candidate.getSubjectX500Principal().equals(current.certificate().getSubjectX500Principal())
-        || !isKeyPair(candidate.getPublicKey(), privateKey)) {
+        || !PemFiles.isKeyPair(candidate.getPublicKey(), privateKey)) {
       throw new CertificateException(
           "it is for another key or node; copy this node's certificate and key from its bundle");
     }
@@ -90,15 +87,6 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
     previous = current;
     current = new KeyMaterial(candidate, privateKey);
     LOG.info("Loaded a certificate that expires at {}", candidate.getNotAfter().toInstant());
-  }
-
-  private static boolean isKeyPair(PublicKey publicKey, PrivateKey privateKey)
-      throws GeneralSecurityException {
-    var algorithm = Signature.getInstance(SIGNATURE_ALGORITHM);
-    algorithm.initSign(privateKey);
-    byte[] signature = algorithm.sign();
-    algorithm.initVerify(publicKey);
-    return algorithm.verify(signature);
   }
 
   private synchronized KeyMaterial getKeyMaterial(String alias) {

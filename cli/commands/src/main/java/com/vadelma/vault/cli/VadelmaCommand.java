@@ -36,6 +36,7 @@ public final class VadelmaCommand {
           RestoreCommand.class,
           UnreadableCommand.class,
           CredentialsCommand.class,
+          IssuersCommand.class,
           KeysCommand.class,
           AuditCommand.class,
           ExternalCommand.Bench.class,

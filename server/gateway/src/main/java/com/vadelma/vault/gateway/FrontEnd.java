@@ -10,6 +10,7 @@ import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.endpoints.AuditRoutes;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
+import com.vadelma.vault.gateway.endpoints.IssuerRoutes;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
 import com.vadelma.vault.gateway.endpoints.Readiness;
 import com.vadelma.vault.gateway.endpoints.StatusRoutes;
@@ -101,7 +102,7 @@ final class FrontEnd {
     splitTransport = new SplitTransport(shards, List.copyOf(routers.values()), callHandlers);
     documents.getShardMap().addListener(splitTransport::addHandlers);
     documents.getShardMap().addListener(_ -> shards.notifyListeners());
-    var authenticator = new Authenticator();
+    var authenticator = resources.add(new Authenticator());
     documents.getCredentials().addListener(authenticator::setCredentials);
     var environment =
         new ApiEnvironment(
@@ -120,7 +121,11 @@ final class FrontEnd {
     httpServer =
         resources.add(
             new HttpServer(
-                tls, routers, environment, createRoutes(environment, probeTransport, resources)));
+                tls,
+                config.tlsDirectory(),
+                routers,
+                environment,
+                createRoutes(environment, probeTransport, resources)));
   }
 
   private List<Route> createRoutes(
@@ -168,6 +173,9 @@ final class FrontEnd {
     documents.setStartCondition(auditRoutes::isStartAnnounced);
     routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
     routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());
+    routes.addAll(
+        new IssuerRoutes(documents.getCredentials(), environment.authenticator().getIssuers())
+            .getRoutes());
     routes.addAll(new KeyRoutes(documents, routerList.getFirst()).getRoutes());
     var splitter =
         resources.add(

@@ -103,9 +103,20 @@ class OpenApiTest {
           403, ApiRequest.of("POST", path).withHeader("Authorization", "Bearer " + token));
     }
     assertResponse(204, ApiRequest.of("DELETE", "/v1/admin/credentials/openapi"));
+    callIssuerOperations();
 
     assertThat(calledOperations)
         .containsExactlyInAnyOrderElementsOf(document.findValuesAsText("operationId"));
+  }
+
+  private void callIssuerOperations() throws IOException {
+    // The gateway's own port gives no keys, since the JDK does not trust its certificate.
+    Map<String, String> issuer =
+        Map.of("issuer", "openapi", "audience", "vault", "jwks_uri", cluster.getUrl(0, "/livez"));
+    String path = "/v1/admin/issuers/openapi";
+    assertResponse(200, ApiRequest.of("PUT", path).withBody(Json.toBytes(issuer)));
+    assertResponse(200, ApiRequest.of("GET", "/v1/admin/issuers"));
+    assertResponse(204, ApiRequest.of("DELETE", path));
   }
 
   private void callRecordOperations() throws IOException {

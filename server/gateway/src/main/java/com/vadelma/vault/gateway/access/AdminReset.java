@@ -130,8 +130,7 @@ public final class AdminReset implements AutoCloseable {
           current ->
               current.credentials().contains(admin)
                   ? current
-                  : new Credentials(
-                      current.version() + 1,
+                  : current.replaceCredentials(
                       Stream.concat(
                               current.credentials().stream()
                                   .filter(each -> !each.name().equals(admin.name())),

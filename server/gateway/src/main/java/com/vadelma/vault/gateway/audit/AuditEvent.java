@@ -58,7 +58,9 @@ public record AuditEvent(
     REVOKE_CERTIFICATES,
     /** As many requests without a valid token as the version field says got no event each. */
     UNAUTHENTICATED,
-    SEARCH_AUDIT
+    SEARCH_AUDIT,
+    SET_ISSUER,
+    REMOVE_ISSUER
   }
 
   public AuditEvent(

@@ -32,12 +32,19 @@ final class AuditFilter {
     return event.timeMillis() >= fromMillis
         && event.timeMillis() < toMillis
         && (!query.writesOnly() || event.isWrite())
-        && matchesText(query.caller(), event.actor().caller())
+        && matchesCaller(event.actor().caller())
         && matchesText(query.credentialId(), event.actor().credentialId())
         && matchesText(query.endUser(), event.actor().endUser())
         && (query.ids() == null || query.ids().contains(event.id()) || tags.contains(event.tag()))
         && (query.idHashes() == null
             || query.idHashes().contains(AuditEntry.computeIdHash(event, locator)));
+  }
+
+  /** An issuer's name selects all its subjects. */
+  private boolean matchesCaller(String caller) {
+    int slashIndex = caller.indexOf('/');
+    return matchesText(query.caller(), caller)
+        || (slashIndex > 0 && matchesText(query.caller(), caller.substring(0, slashIndex)));
   }
 
   private static boolean matchesText(@Nullable String expected, String actual) {

@@ -183,10 +183,12 @@ public final class CredentialRoutes {
 
   /** Throws {@link ProblemException} if the result would exceed {@link #MAX_DOCUMENT_BYTES}. */
   static Credentials addCredential(Credentials current, Credential credential) {
-    var next =
-        new Credentials(
-            current.version() + 1,
-            Stream.concat(current.credentials().stream(), Stream.of(credential)).toList());
+    return checkDocumentSize(
+        current.replaceCredentials(
+            Stream.concat(current.credentials().stream(), Stream.of(credential)).toList()));
+  }
+
+  static Credentials checkDocumentSize(Credentials next) {
     if (Json.toBytes(next).length > MAX_DOCUMENT_BYTES) {
       throw new ProblemException(
           Problem.CONFLICT,
@@ -197,7 +199,7 @@ public final class CredentialRoutes {
   }
 
   /** Refuses a change that is ordered after the revocation of its own caller. */
-  private static void checkCallerExists(Credentials credentials, Route.Request request) {
+  static void checkCallerExists(Credentials credentials, Route.Request request) {
     if (!request.requireCaller().isListedIn(credentials)) {
       throw new ProblemException(Problem.UNAUTHENTICATED);
     }
@@ -219,9 +221,7 @@ public final class CredentialRoutes {
     checkArgument(
         prefixes.isEmpty() || !grant.rights().contains(Right.MONITOR),
         "id_prefixes cannot limit the monitor right, whose metrics cover all records");
-    checkArgument(
-        grant.requestsPerSecond() >= 0 && grant.requestsPerSecond() <= MAX_REQUESTS_PER_SECOND,
-        "requests_per_second must be 0 (no limit) to " + MAX_REQUESTS_PER_SECOND);
+    checkRate(grant.requestsPerSecond());
     boolean bytePrefixes = Boolean.TRUE.equals(grant.bytePrefixes());
     List<String> exactIds = IdPrefixes.listUnsafePrefixes(prefixes, bytePrefixes);
     return new Credential(
@@ -233,6 +233,12 @@ public final class CredentialRoutes {
         grant.expiresAt() == null ? null : parseExpiry(grant.expiresAt()).toString(),
         exactIds.isEmpty() ? null : exactIds,
         bytePrefixes ? true : null);
+  }
+
+  static void checkRate(int requestsPerSecond) {
+    checkArgument(
+        requestsPerSecond >= 0 && requestsPerSecond <= MAX_REQUESTS_PER_SECOND,
+        "requests_per_second must be 0 (no limit) to " + MAX_REQUESTS_PER_SECOND);
   }
 
   private static Instant parseExpiry(String text) {
@@ -256,13 +262,13 @@ public final class CredentialRoutes {
         && prefix.getBytes(StandardCharsets.UTF_8).length <= Operation.MAX_ID_BYTES;
   }
 
-  private static void checkArgument(boolean valid, String requirement) {
+  static void checkArgument(boolean valid, String requirement) {
     if (!valid) {
       throw createArgumentProblem(requirement);
     }
   }
 
-  private static ProblemException createArgumentProblem(String requirement) {
+  static ProblemException createArgumentProblem(String requirement) {
     return new ProblemException(Problem.INVALID_ARGUMENT, requirement + ". Correct the request.");
   }
 
@@ -303,7 +309,7 @@ public final class CredentialRoutes {
             throw new ProblemException(
                 Problem.CONFLICT, "This is the last admin credential. Issue another one first.");
           }
-          return new Credentials(current.version() + 1, remaining);
+          return current.replaceCredentials(remaining);
         });
     if (isAbsent.get()) {
       throw new ProblemException(

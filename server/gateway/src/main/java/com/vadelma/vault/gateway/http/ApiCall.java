@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.access.TokenRefusedException;
 import com.vadelma.vault.gateway.audit.Actor;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.network.ApiHeaders;
 import com.vadelma.vault.shard.api.Operation;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -29,13 +31,16 @@ abstract class ApiCall {
   private final Actor actor;
   private boolean needsAvailability;
 
+  /** The answer to a request that needs a caller and has none. */
+  private Reply tokenRefusal = Reply.ofProblem(Problem.UNAUTHENTICATED);
+
   ApiCall(LoopContext context, RequestHead head) {
     this.context = context;
     this.head = head;
     // Reads whether the credentials are current before the lookup, so that a lookup in outdated
     // credentials never counts as current.
     credentialsCurrent = context.getEnvironment().credentialsCurrent().getAsBoolean();
-    caller = context.getEnvironment().authenticator().findCaller(head.authorization);
+    caller = findCaller();
     actor =
         caller == null
             ? new Actor("", "", head.peerAddress, "")
@@ -44,6 +49,24 @@ abstract class ApiCall {
                 caller.getCredentialId(),
                 head.peerAddress,
                 head.endUser != null && isValidEndUser(head.endUser) ? head.endUser : "");
+  }
+
+  private @Nullable Caller findCaller() {
+    try {
+      return context
+          .getEnvironment()
+          .authenticator()
+          .findCaller(head.authorization, head.peerAddress);
+    } catch (TokenRefusedException e) {
+      Problem problem =
+          switch (e.getKind()) {
+            case INVALID -> Problem.UNAUTHENTICATED;
+            case KEYS_UNAVAILABLE -> Problem.NOT_READY;
+            case TOO_MANY_FAILURES -> Problem.RATE_LIMITED;
+          };
+      tokenRefusal = Reply.ofProblem(problem, String.valueOf(e.getMessage()));
+      return null;
+    }
   }
 
   private static boolean isValidEndUser(String endUser) {
@@ -104,6 +127,21 @@ abstract class ApiCall {
     if (requestId != null) {
       headers.accept(REQUEST_ID_HEADER, requestId);
     }
+    String origin = findAllowedOrigin();
+    if (origin != null) {
+      headers.accept(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+      headers.accept(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
+      headers.accept(HttpHeaderNames.VARY, HttpHeaderNames.ORIGIN);
+    }
+  }
+
+  /** Returns the request's Origin if its page may read the response, and otherwise null. */
+  final @Nullable String findAllowedOrigin() {
+    return head.origin != null
+            && !head.target.startsWith("/v1/admin/")
+            && context.getEnvironment().authenticator().getIssuers().allowsOrigin(head.origin)
+        ? head.origin
+        : null;
   }
 
   int getMaxBodyBytes() {
@@ -138,7 +176,7 @@ abstract class ApiCall {
   /** Authenticates the request and counts it against its caller's rate limit. */
   final Caller authenticateCaller() {
     if (caller == null) {
-      throw new ProblemException(Problem.UNAUTHENTICATED);
+      throw new ProblemException(tokenRefusal);
     }
     if (isRateLimited() && !caller.tryCountRequest()) {
       throw new ProblemException(Problem.RATE_LIMITED);

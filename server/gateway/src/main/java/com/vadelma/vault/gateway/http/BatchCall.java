@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.access.RecordAccess;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
@@ -210,7 +211,7 @@ class BatchCall extends ApiCall {
       if (index > 0 && !caller.tryCountRequest()) {
         return Problem.RATE_LIMITED;
       }
-      if (!caller.mayUseId(ids.get(index))) {
+      if (!caller.mayUseId(RecordAccess.READ, ids.get(index))) {
         return Problem.FORBIDDEN;
       }
       if (!leaderlessShards.isEmpty() && leaderlessShards.get(selectShard(index))) {

@@ -6,6 +6,7 @@ import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.access.RecordAccess;
 import com.vadelma.vault.gateway.audit.Actor;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.gateway.audit.AuditEvent;
@@ -159,7 +160,8 @@ final class ExportWriter {
   private Outcome finishFetch(Prefetch prefetch) throws IOException {
     ReservedOutcome outcome = prefetch.outcome().join();
     try {
-      if (outcome.value() instanceof Outcome.Found found && caller.mayUseId(found.id())) {
+      if (outcome.value() instanceof Outcome.Found found
+          && caller.mayUseId(RecordAccess.READ, found.id())) {
         writeRecord(found);
       }
       return outcome.value();

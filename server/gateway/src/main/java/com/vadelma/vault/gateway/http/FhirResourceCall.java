@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.crypto.MediaType;
+import com.vadelma.vault.gateway.access.RecordAccess;
 import com.vadelma.vault.shard.api.Outcome;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -93,6 +94,12 @@ final class FhirResourceCall extends RecordCall {
     if (head.allowsBody()) {
       FhirWrite.checkSecurityContext(head, target);
     }
+  }
+
+  @Override
+  RecordAccess getRequiredAccess() {
+    RecordAccess access = super.getRequiredAccess();
+    return target.id() == null ? RecordAccess.CREATE : access;
   }
 
   private String formatRecordId() {

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.FhirNames;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The parts of a path under {@code /fhir}.
  *
  * <pre>
- * /fhir[/tenant][/metadata | /Type[/id[/_history/version]]]
+ * /fhir[/tenant][/metadata | /.well-known/smart-configuration | /Type[/id[/_history/version]]]
  * </pre>
  *
  * @param idPrefix the tenant and a slash, or empty; the record id is this and {@code Type/id}
@@ -30,7 +31,8 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
               + "(?:/(?!metadata/?$)(?<tenant>"
               + FhirNames.TENANT_REGEX
               + "))?"
-              + "(?:(?<metadata>/metadata)|/(?<type>%s)(?:/(?<id>%s)(?:/_history/(?<version>%s))?)?)?/?"
+              + "(?:(?<metadata>/metadata)|(?<smart>/\\.well-known/smart-configuration)"
+              + "|/(?<type>%s)(?:/(?<id>%s)(?:/_history/(?<version>%s))?)?)?/?"
                   .formatted(TYPE, ID, ID));
   private static final Pattern IGNORED_PARAMETER =
       Pattern.compile("|_pretty=\\w+|_format=[^&]*json[^&]*");
@@ -45,6 +47,10 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
       return new FhirMetadataCall(context, head, false);
     }
     String idPrefix = path.group("tenant") == null ? "" : path.group("tenant") + "/";
+    if (path.group("smart") != null) {
+      return new SmartConfigurationCall(
+          context, head, Objects.requireNonNullElse(path.group("tenant"), ""));
+    }
     boolean isMetadata = path.group("metadata") != null;
     boolean isPost = head.method.equals("POST");
     String type = path.group("type");

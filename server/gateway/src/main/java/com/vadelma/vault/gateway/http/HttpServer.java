@@ -9,14 +9,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2SecurityUtil;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +32,6 @@ public final class HttpServer implements AutoCloseable {
   static final int MAX_HEADER_BYTES = 16 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
-
-  /** Allows for the queue of handshakes when all clients reconnect at once. */
-  private static final int HANDSHAKE_TIMEOUT_SECONDS = 30;
 
   private static final int HANDSHAKE_THREAD_COUNT = 2;
   private static final int PARSER_THREAD_COUNT = 2;
@@ -68,7 +61,7 @@ public final class HttpServer implements AutoCloseable {
           Thread.ofPlatform().name("parser-", 0).daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  private final SslContext sslContext;
+  private final ApiTls apiTls;
   private final Map<EventLoop, LoopContext> contexts = new HashMap<>();
   private final ConnectionLimiter limiter = ConnectionLimiter.forClients();
   private final AnonymousAudit anonymousAudit;
@@ -76,20 +69,13 @@ public final class HttpServer implements AutoCloseable {
   private volatile boolean draining;
 
   public HttpServer(
-      NodeTls tls, Map<EventLoop, Router> routers, ApiEnvironment environment, List<Route> routes)
+      NodeTls tls,
+      Path tlsDirectory,
+      Map<EventLoop, Router> routers,
+      ApiEnvironment environment,
+      List<Route> routes)
       throws IOException {
-    sslContext =
-        tls.createHttpsServerBuilder()
-            .protocols("TLSv1.3", "TLSv1.2")
-            .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
-            .applicationProtocolConfig(
-                new ApplicationProtocolConfig(
-                    ApplicationProtocolConfig.Protocol.ALPN,
-                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                    ApplicationProtocolNames.HTTP_2,
-                    ApplicationProtocolNames.HTTP_1_1))
-            .build();
+    apiTls = new ApiTls(tls, tlsDirectory, handshakeExecutor);
     anonymousAudit = new AnonymousAudit(environment.auditLog()::appendEvent);
     PeriodicTasks.scheduleRepeating(
         routers.keySet().iterator().next(),
@@ -111,9 +97,7 @@ public final class HttpServer implements AutoCloseable {
 
   /** Must be called on the event loop of {@code channel}. */
   public void acceptClient(Channel channel) {
-    SslHandler tlsHandler = sslContext.newHandler(channel.alloc(), handshakeExecutor);
-    tlsHandler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    channel.pipeline().addLast(tlsHandler, new ProtocolSelector());
+    channel.pipeline().addLast(apiTls.createHandler(channel.alloc()), new ProtocolSelector());
   }
 
   /** Asks every client to reconnect elsewhere. Requests are still served. */

@@ -87,6 +87,9 @@ final class LoopContext {
   }
 
   ApiCall createCall(RequestHead head) {
+    if (head.origin != null && head.method.equals("OPTIONS")) {
+      return new PreflightCall(this, head);
+    }
     if (head.target.startsWith(RecordCall.PATH_PREFIX)) {
       return new RecordCall(this, head);
     }

@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.access.RecordAccess;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.routing.ClusterDeadline;
@@ -115,8 +116,9 @@ class RecordCall extends ApiCall {
     Caller caller = authenticateCaller();
     admittedCaller = caller;
     callerName = caller.getName();
-    checkRight(caller, getRequiredRight());
-    if (!caller.mayUseId(id)) {
+    RecordAccess access = getRequiredAccess();
+    checkRight(caller, access.getRight());
+    if (!caller.mayUseId(access, id)) {
       throw new ProblemException(Problem.FORBIDDEN);
     }
     if (watchesAbsence()) {
@@ -163,11 +165,11 @@ class RecordCall extends ApiCall {
     return action == Action.HEAD && head.checkedHeaders.containsKey(CheckedHeader.WATCH_ABSENCE);
   }
 
-  private Right getRequiredRight() {
+  RecordAccess getRequiredAccess() {
     return switch (action) {
-      case FETCH, HEAD -> Right.READ;
-      case STORE -> Right.WRITE;
-      case DELETE -> Right.DELETE;
+      case FETCH, HEAD -> RecordAccess.READ;
+      case STORE -> RecordAccess.UPDATE;
+      case DELETE -> RecordAccess.DELETE;
       default -> throw new ProblemException(Reply.ofWrongMethod(getAllowedMethods()));
     };
   }
@@ -314,7 +316,7 @@ class RecordCall extends ApiCall {
     id = decodeId();
     tag = context.getLocator().computeTag(id);
     shard = context.getRouter().selectShard(tag);
-    return Objects.requireNonNull(admittedCaller).mayUseId(id);
+    return Objects.requireNonNull(admittedCaller).mayUseId(getRequiredAccess(), id);
   }
 
   /**

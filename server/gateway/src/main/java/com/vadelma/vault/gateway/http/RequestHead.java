@@ -19,6 +19,8 @@ final class RequestHead {
   private static final AsciiString END_USER = AsciiString.cached("vadelma-end-user");
   private static final AsciiString TOKEN_SEED = AsciiString.cached(Route.TOKEN_SEED_HEADER);
   private static final AsciiString CREDENTIAL_ID = AsciiString.cached(Route.CREDENTIAL_ID_HEADER);
+  private static final AsciiString EXPECTED_VERSION =
+      AsciiString.cached(Route.EXPECTED_VERSION_HEADER);
   private static final List<AsciiString> PROXY_HEADERS =
       List.of(
           HttpHeaderNames.VIA,
@@ -47,6 +49,8 @@ final class RequestHead {
   @Nullable String endUser;
   @Nullable String tokenSeed;
   @Nullable String credentialId;
+  @Nullable String expectedVersion;
+  @Nullable String origin;
   String peerAddress = "";
   boolean expectsContinue;
 
@@ -119,6 +123,10 @@ final class RequestHead {
       tokenSeed = joinValues(tokenSeed, value);
     } else if (CREDENTIAL_ID.contentEqualsIgnoreCase(name)) {
       credentialId = joinValues(credentialId, value);
+    } else if (EXPECTED_VERSION.contentEqualsIgnoreCase(name)) {
+      expectedVersion = joinValues(expectedVersion, value);
+    } else if (HttpHeaderNames.ORIGIN.contentEqualsIgnoreCase(name)) {
+      origin = joinValues(origin, value);
     } else if (HttpHeaderNames.EXPECT.contentEqualsIgnoreCase(name)
         && HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value)) {
       expectsContinue = true;

@@ -41,6 +41,9 @@ public record Route(
   /** Limits a revocation to one credential of a name. Gateways before 0.4.0 ignore it. */
   public static final String CREDENTIAL_ID_HEADER = "vadelma-credential-id";
 
+  /** Limits a change of an issuer to the version of the credentials that the client listed. */
+  public static final String EXPECTED_VERSION_HEADER = "vadelma-expected-version";
+
   private static final ObjectMapper STRICT_MAPPER =
       ((JsonMapper) Json.MAPPER)
           .rebuild()
@@ -70,6 +73,7 @@ public record Route(
    * @param argument the rest of the path behind a prefix, not decoded
    * @param tokenSeed the value of {@link #TOKEN_SEED_HEADER}
    * @param credentialId the value of {@link #CREDENTIAL_ID_HEADER}
+   * @param expectedVersion the value of {@link #EXPECTED_VERSION_HEADER}
    */
   public record Request(
       @Nullable Caller caller,
@@ -77,7 +81,8 @@ public record Route(
       String argument,
       byte[] body,
       @Nullable String tokenSeed,
-      @Nullable String credentialId) {
+      @Nullable String credentialId,
+      @Nullable String expectedVersion) {
     public Caller requireCaller() {
       return Objects.requireNonNull(caller);
     }

@@ -107,7 +107,8 @@ final class RouteCall extends ApiCall {
             path.substring(admitted.path().length()),
             body,
             head.tokenSeed,
-            head.credentialId);
+            head.credentialId,
+            head.expectedVersion);
     if (isPublic()) {
       exchange.sendReply(runHandler(admitted, request));
       return;
