@@ -1,6 +1,7 @@
 package com.vadelma.vault.consensus;
 
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
 
 /** Owns the state machines of the groups that a {@code ConsensusServer} hosts. Thread-safe. */
@@ -10,6 +11,14 @@ public interface ReplicaHost {
 
   /** This gateway has left the group of {@code shard}. Not called when the server closes. */
   void closeReplica(int shard);
+
+  /**
+   * Returns the measurements of the providers if shards move by the comparison of gateways. The
+   * methods on provider access, round trips and write access must then keep their defaults.
+   */
+  default Optional<ProviderDelays> findProviderDelays() {
+    return Optional.empty();
+  }
 
   /** Returns at once whether this gateway could serve the groups that it leads. */
   default ProviderAccess getProviderAccess() {

@@ -29,4 +29,13 @@ public record Instrumentation(
       UnaryOperator<StorageTransport> transportDecorator) {
     this(observer, shardDecorator, transportDecorator, UnaryOperator.identity());
   }
+
+  /** Returns these hooks with {@code decorator} beneath the transport's own. */
+  Instrumentation decorateTransport(UnaryOperator<StorageTransport> decorator) {
+    return new Instrumentation(
+        observer,
+        shardDecorator,
+        transport -> transportDecorator.apply(decorator.apply(transport)),
+        consensusDecorator);
+  }
 }

@@ -2,24 +2,34 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ProviderAccess;
+import com.vadelma.vault.consensus.ProviderDelays;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.consensus.WriteAccess;
+import com.vadelma.vault.gateway.probes.ProviderProber;
+import com.vadelma.vault.gateway.probes.PutProber;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each shard replica on a thread of its own, with its own connections to the providers. */
 final class ShardHost implements ReplicaHost, AutoCloseable {
   private final FrontEnd frontEnd;
   private final PostgresqlStorageTransport postgresql;
   private final NettyStorageTransport probeTransport;
+
+  /** Null with the paged engine, which alone starts the monitor and the write prober. */
+  private final @Nullable ProviderProber providerProber;
+
   private final ProviderMonitor providerMonitor;
 
   /** Separate from {@link #probeTransport}, because a lost put blocks its whole connection. */
@@ -39,29 +49,46 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     this.frontEnd = frontEnd;
     postgresql =
         new PostgresqlStorageTransport(config, frontEnd.getDocuments().getDatabaseRegistry());
-    var services = ReplicaServices.create(config, instrumentation, frontEnd, postgresql);
-    replicaFactory =
-        switch (config.shardSettings().engine()) {
-          case PAGED -> new PagedReplicaFactory(services, storageLoops);
-          case OBLIVIOUS -> new ObliviousReplicaFactory(services, sharedResources);
-        };
     probeTransport = new NettyStorageTransport(storageLoops, frontEnd.getTls());
-    providerMonitor =
-        new ProviderMonitor(
-            new EventLoopScheduler(storageLoops.interactive().next()),
-            postgresql.combineWith(probeTransport),
-            frontEnd.getDocuments().getMembership());
-    providerMonitor.start();
-    frontEnd.setUnreachableProviders(providerMonitor::getUnreachableProviders);
     writeProbeTransport = new NettyStorageTransport(storageLoops, frontEnd.getTls());
+    var probeScheduler = new EventLoopScheduler(storageLoops.interactive().next());
+    var writeProbeScheduler = new EventLoopScheduler(storageLoops.interactive().next());
+    var membership = frontEnd.getDocuments().getMembership();
+    providerMonitor =
+        new ProviderMonitor(probeScheduler, postgresql.combineWith(probeTransport), membership);
     writeProber =
         new WriteProber(
-            new EventLoopScheduler(storageLoops.interactive().next()),
+            writeProbeScheduler,
             postgresql.combineWith(writeProbeTransport),
-            frontEnd.getDocuments().getMembership(),
+            membership,
             config.shardSettings().pageBytes(),
             this::collectSuspectedProviders);
-    writeProber.scheduleRound();
+    if (config.shardSettings().engine() == ShardSettings.Engine.PAGED) {
+      providerProber = null;
+      replicaFactory =
+          new PagedReplicaFactory(
+              ReplicaServices.create(config, instrumentation, frontEnd, postgresql), storageLoops);
+      providerMonitor.start();
+      writeProber.scheduleRound();
+      frontEnd.setUnreachableProviders(providerMonitor::getUnreachableProviders);
+    } else {
+      var puts =
+          new PutProber(probeScheduler, postgresql.combineWith(writeProbeTransport), membership);
+      providerProber =
+          new ProviderProber(
+              probeScheduler, postgresql.combineWith(probeTransport), membership, puts);
+      var services =
+          ReplicaServices.create(
+              config, instrumentation.decorateTransport(puts::observePuts), frontEnd, postgresql);
+      replicaFactory = new ObliviousReplicaFactory(services, sharedResources);
+      providerProber.start();
+      frontEnd.setUnreachableProviders(providerProber::getUnreachableProviders);
+    }
+  }
+
+  @Override
+  public Optional<ProviderDelays> findProviderDelays() {
+    return Optional.ofNullable(providerProber);
   }
 
   private Set<Integer> collectSuspectedProviders() {
@@ -95,7 +122,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
 
   @Override
   public ProviderAccess getProviderAccess() {
-    return providerMonitor.getAccess();
+    return providerProber == null ? providerMonitor.getAccess() : ProviderAccess.CONNECTED;
   }
 
   @Override
@@ -139,6 +166,9 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   public void close() {
     replicas.keySet().forEach(this::closeReplica);
     sharedResources.close();
+    if (providerProber != null) {
+      providerProber.close();
+    }
     providerMonitor.close();
     probeTransport.close();
     writeProber.close();

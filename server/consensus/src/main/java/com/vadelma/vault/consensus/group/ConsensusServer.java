@@ -36,6 +36,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's members of all Raft groups, behind one port. It follows the membership by itself: it
@@ -61,6 +62,7 @@ public final class ConsensusServer implements AutoCloseable {
   private final Map<Integer, MemberState> statesAtRemoval = new ConcurrentHashMap<>();
 
   private final List<Runnable> overrideListeners = new CopyOnWriteArrayList<>();
+  private final @Nullable GatewayMonitor gatewayMonitor;
   private final Thread thread;
   private final Thread erasureThread;
   private volatile boolean isDraining;
@@ -72,6 +74,10 @@ public final class ConsensusServer implements AutoCloseable {
     network = new PeerNetwork(config);
     monitor = new PeerMonitor(network, groups.keySet());
     DurableFiles.createDirectories(config.directory());
+    gatewayMonitor =
+        host.findProviderDelays()
+            .map(providers -> new GatewayMonitor(config, host, providers, monitor, groups))
+            .orElse(null);
     // Opens every group on disk before it listens, because peers treat a group that is missing from
     // a report as one with an empty log.
     unopenedGroups.addAll(
@@ -80,6 +86,7 @@ public final class ConsensusServer implements AutoCloseable {
     try {
       network.startListening(this::handleRequests);
     } catch (IOException e) {
+      closeGatewayMonitor();
       groups.values().forEach(GroupMember::startClosing);
       throw e;
     }
@@ -155,6 +162,7 @@ public final class ConsensusServer implements AutoCloseable {
   public void close() {
     isClosed = true;
     erasureThread.interrupt();
+    closeGatewayMonitor();
     try {
       thread.join();
       erasureThread.join();
@@ -168,6 +176,12 @@ public final class ConsensusServer implements AutoCloseable {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void closeGatewayMonitor() {
+    if (gatewayMonitor != null) {
+      gatewayMonitor.close();
     }
   }
 
@@ -227,6 +241,13 @@ public final class ConsensusServer implements AutoCloseable {
             || state.oldMembers().contains(config.gatewayName()));
   }
 
+  private boolean isSelectedSubstitute(int shard) {
+    return gatewayMonitor != null
+        && monitor.getReports().values().stream()
+            .flatMap(report -> report.findSubstitutedMembers(shard).stream())
+            .anyMatch(members -> members.contains(config.gatewayName()));
+  }
+
   private void updateGroups() throws IOException {
     groups.forEach(
         (shard, group) -> {
@@ -239,8 +260,17 @@ public final class ConsensusServer implements AutoCloseable {
       if (!groups.containsKey(shard)
           && (config.getDesiredMembers(shard).contains(config.gatewayName())
               || isReportedMember(shard)
+              || isSelectedSubstitute(shard)
               || Files.exists(GroupStorage.locateGroup(config.directory(), shard).root()))) {
-        groups.put(shard, new GroupMember(config, shard, network, monitor, host));
+        groups.put(
+            shard,
+            new GroupMember(
+                config,
+                shard,
+                network,
+                monitor,
+                host,
+                gatewayMonitor == null ? null : gatewayMonitor.getComparison()));
         unopenedGroups.remove(shard);
       }
     }
@@ -288,6 +318,12 @@ public final class ConsensusServer implements AutoCloseable {
             getGroup(request.shard()).getWarmState().receiveUpdate(payload));
         yield new byte[0];
       }
+      case RESERVE_MOVE -> {
+        boolean isGranted =
+            gatewayMonitor != null
+                && gatewayMonitor.tryReserve(request.shard(), Reservation.values()[payload[0]]);
+        yield new byte[] {(byte) (isGranted ? 1 : 0)};
+      }
       case EXCHANGE_REVOCATIONS -> connection.answerRevocations(payload);
       case REPLY, ERROR -> throw new ProtocolException(request.type() + " is not a request");
     };
@@ -333,6 +369,7 @@ public final class ConsensusServer implements AutoCloseable {
             pendingMembers,
             startTerms,
             host.getUnroutableGateways(),
-            host.getWriteAccess()));
+            host.getWriteAccess()),
+        gatewayMonitor == null ? null : gatewayMonitor.createReport());
   }
 }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +64,7 @@ final class GroupBalancer {
   private final ReplicaHost host;
   private final SuccessorSelector successors;
   private final HealthMonitor health;
+  private final MemberSelector selector;
   private final HoldDowns holdDowns = new HoldDowns();
   private final Map<String, Long> readySinceNanos = new HashMap<>();
   private final Map<String, Long> healthySinceNanos = new HashMap<>();
@@ -77,7 +79,9 @@ final class GroupBalancer {
       RatisMember member,
       ReplicaHost host,
       SuccessorSelector successors,
-      HealthMonitor health) {
+      HealthMonitor health,
+      MemberSelector selector) {
+    this.selector = selector;
     this.config = config;
     this.self = config.gatewayName();
     this.shard = shard;
@@ -105,13 +109,15 @@ final class GroupBalancer {
     try {
       if (state.role() != Role.LEADER) {
         readySinceNanos.clear();
-        successors.prepareElection(state, reports);
+        selector.clearSelection(reports);
+        successors.prepareElection(state, reports, selector::isNoSlower);
         if (!isDraining) {
           replaceFailedLeader(state, reports, stoppedPeers);
         }
         return;
       }
       updateReadyPeers(state, reports);
+      selector.updateSelection(state, reports, listPossibleTargets());
       successors.selectSuccessor(listSuccessorCandidates(reports));
       if (pendingChange.isDone()
           && member.isLeaderReady()
@@ -129,13 +135,18 @@ final class GroupBalancer {
   private void startChange(MemberState state, Map<String, PeerReport> reports, boolean isDraining)
       throws IOException {
     long version = config.membership().get().version();
-    List<String> desired = config.getDesiredMembers(shard);
+    List<String> desired = getSelectedMembers();
     boolean isMembershipCurrent =
         reports.values().stream().allMatch(report -> report.membershipVersion() <= version);
     Optional<String> successor =
         findEmergencySuccessor(state, desired, reports, isDraining)
             .or(() -> findHealthySuccessor(reports))
-            .or(() -> successors.findWarmerMember(state, reports))
+            .or(
+                () ->
+                    selector
+                        .findTarget()
+                        .filter(peer -> selector.isUrgent() || canServeAtOnce(reports, peer)))
+            .or(() -> successors.findWarmerMember(state, reports, selector::isNoSlower))
             .or(
                 () ->
                     !isDraining && isMembershipCurrent
@@ -143,6 +154,10 @@ final class GroupBalancer {
                             .or(() -> findFasterSuccessor(reports))
                         : Optional.empty());
     if (successor.isPresent()) {
+      // A gateway that is stopping cannot wait for other shards' moves.
+      if (!isDraining && !selector.tryBeginTransfer(successor.get())) {
+        return;
+      }
       startTransfer(successor.get());
     } else {
       List<String> members =
@@ -166,6 +181,16 @@ final class GroupBalancer {
       pendingChange = member.changeMembers(members);
     }
     nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  private List<String> getSelectedMembers() {
+    return selector.findSubstitutedMembers().orElseGet(() -> config.getDesiredMembers(shard));
+  }
+
+  private Set<String> listPossibleTargets() {
+    return readySinceNanos.keySet().stream()
+        .filter(peer -> !holdDowns.isHeldDown(peer))
+        .collect(Collectors.toSet());
   }
 
   private void startTransfer(String target) {
@@ -194,7 +219,7 @@ final class GroupBalancer {
     if (transfer.result().isDone()) {
       holdDowns.recordTransfer(transfer.target(), transfer.result().join(), System.nanoTime());
       transfer = null;
-    } else if (health.requiresHandover()) {
+    } else if (health.requiresHandover() || selector.isUrgent()) {
       var _ =
           transfer
               .deadline()
@@ -257,7 +282,12 @@ final class GroupBalancer {
       boolean isDraining) {
     boolean isCutOff = host.getProviderAccess() == ProviderAccess.CUT_OFF;
     Predicate<String> canServe =
-        peer -> hasReport(reports, peer, report -> report.getHealth(shard) != MemberHealth.FAULTY);
+        peer ->
+            hasReport(
+                reports,
+                peer,
+                report ->
+                    report.getHealth(shard) != MemberHealth.FAULTY && selector.canServe(report));
     return Stream.concat(desired.stream(), state.members().stream())
         .filter(readySinceNanos::containsKey)
         .filter(peer -> isDraining || canServe.test(peer))
@@ -333,10 +363,13 @@ final class GroupBalancer {
             .toList();
     List<String> inOtherZones =
         candidates.stream().filter(peer -> !getZones().areInSameZone(self, peer)).toList();
-    List<String> preferred = inOtherZones.isEmpty() ? candidates : inOtherZones;
+    List<String> preferred =
+        selector.removeSlowMembers(inOtherZones.isEmpty() ? candidates : inOtherZones, reports);
     List<String> standbys = preferred.stream().filter(config::isStandby).toList();
     boolean hasReadyStandby = standbys.stream().anyMatch(peer -> isReadyFor(peer, MIN_READY_TIME));
-    return findPreferredMember(config.getDesiredMembers(shard), reports)
+    return selector
+        .findTarget()
+        .or(() -> findPreferredMember(getSelectedMembers(), reports))
         .filter(candidates::contains)
         .map(List::of)
         .orElse(hasReadyStandby ? standbys : preferred);
@@ -354,6 +387,13 @@ final class GroupBalancer {
         .filter(healthySinceNanos::containsKey)
         .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
         .filter(peer -> !holdDowns.isHeldDown(peer))
+        // A leader that is leaving the group accepts a slow member, or a drain would never end.
+        .filter(
+            peer ->
+                hasReport(
+                    reports,
+                    peer,
+                    desired.contains(self) ? selector::canReplaceLeader : selector::canServe))
         .filter(
             peer ->
                 peer.equals(desired.getFirst())

@@ -6,6 +6,7 @@ import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.consensus.WarmState;
+import com.vadelma.vault.consensus.comparison.GatewayComparison;
 import com.vadelma.vault.consensus.ratis.CheckpointFile;
 import com.vadelma.vault.consensus.ratis.CheckpointFile.Header;
 import com.vadelma.vault.consensus.ratis.Checkpointer;
@@ -59,7 +60,7 @@ final class GroupMember {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration REMOVAL_CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final long MIN_FREE_BYTES = 16L << 20;
+  static final long MIN_FREE_BYTES = 16L << 20;
 
   /** How long an override still waits for the peers that are reachable. */
   private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(3);
@@ -83,6 +84,9 @@ final class GroupMember {
   private final SuccessorSelector successors;
   private final AtomicBoolean isOverrideRequested = new AtomicBoolean();
   private final HealthMonitor health;
+  private final @Nullable GatewayComparison comparison;
+  private final MemberSelector selector;
+  private final RemovalDetector removals;
   private final Thread thread;
   private volatile @Nullable GroupBalancer currentBalancer;
   private volatile @Nullable RatisMember member;
@@ -91,6 +95,7 @@ final class GroupMember {
   private volatile MemberState removalState = MemberState.EMPTY;
   private volatile @Nullable String checkpointSource;
   private volatile String detail = "";
+  private volatile Duration stallTime = Duration.ZERO;
   private volatile boolean isDraining;
   private volatile boolean isClosed;
   private volatile boolean isRemoved;
@@ -105,8 +110,14 @@ final class GroupMember {
 
   private List<String> initialMembers = List.of();
 
+  /** Without a {@code comparison}, the shard moves by its {@link HealthMonitor}. */
   GroupMember(
-      ConsensusConfig config, int shard, PeerNetwork network, PeerMonitor monitor, ReplicaHost host)
+      ConsensusConfig config,
+      int shard,
+      PeerNetwork network,
+      PeerMonitor monitor,
+      ReplicaHost host,
+      @Nullable GatewayComparison comparison)
       throws IOException {
     this.config = config;
     this.shard = shard;
@@ -119,6 +130,12 @@ final class GroupMember {
     driver = new StateMachineDriver(host.openReplica(shard), host::onFatalError);
     successors = new SuccessorSelector(shard, driver, network);
     health = new HealthMonitor(config.gatewayName(), host, this::hasFreeSpace);
+    this.comparison = comparison;
+    selector =
+        comparison == null
+            ? MemberSelector.NONE
+            : new ComparingSelector(config, shard, comparison, successors, network);
+    removals = new RemovalDetector(config, shard, driver);
     thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
   }
 
@@ -149,6 +166,15 @@ final class GroupMember {
     return health.getHealth();
   }
 
+  /** Returns for how long the log or the state machine has had work and finished none. */
+  Duration getStallTime() {
+    return stallTime;
+  }
+
+  Optional<List<String>> findSubstitutedMembers() {
+    return selector.findSubstitutedMembers();
+  }
+
   /** Returns the target of the change of members that this leader runs, or an empty list. */
   List<String> getPendingMembers() {
     GroupBalancer balancer = currentBalancer;
@@ -166,7 +192,7 @@ final class GroupMember {
             ? "no leader, and this log is below the vote threshold "
                 + threshold
                 + (reviewer.isThresholdUnreachable() ? RECOVERY_HINT : OVERRIDE_HINT)
-            : detail;
+            : detail.isEmpty() && comparison != null ? comparison.getDescription() : detail;
     return new GroupStatus(
         shard,
         state.role(),
@@ -449,6 +475,8 @@ final class GroupMember {
         download = superviseMember(running);
       } finally {
         member = null;
+        stallTime = Duration.ZERO;
+        selector.clearSelection(Map.of());
         successors.close();
       }
     } finally {
@@ -468,7 +496,7 @@ final class GroupMember {
   /** Returns when Ratis must close, with the header of a downloaded checkpoint if that is why. */
   private Optional<Header> superviseMember(RatisMember running)
       throws IOException, InterruptedException {
-    var balancer = new GroupBalancer(config, shard, running, host, successors, health);
+    var balancer = new GroupBalancer(config, shard, running, host, successors, health, selector);
     currentBalancer = balancer;
     reviewer.restartReview();
     while (shouldContinue() && running.isHealthy()) {
@@ -506,11 +534,17 @@ final class GroupMember {
       } else {
         reviewVoteThreshold();
       }
-      health.recordTick(state, reports, running.pollProgress(state));
+      boolean hasProgress = running.pollProgress(state);
+      stallTime = hasProgress ? Duration.ZERO : stallTime.plus(TICK_INTERVAL);
+      if (comparison == null) {
+        health.recordTick(state, reports, hasProgress);
+      }
       balancer.balanceGroup(state, reports, monitor.getStoppedPeers(), isDraining);
       String source = checkpointSource;
       if (source != null) {
-        Optional<Header> download = downloadCheckpoint(source);
+        Optional<Header> download =
+            new CheckpointDownload(shard, storage, network, this::setDetail)
+                .downloadFile(source, () -> isClosed);
         if (download.isPresent()) {
           return download;
         }
@@ -522,45 +556,11 @@ final class GroupMember {
     return Optional.empty();
   }
 
-  private Optional<Header> downloadCheckpoint(String source) throws IOException {
-    setDetail("downloading a checkpoint from " + source);
-    try (var channel = CheckpointTransfer.createFile(storage.getDownloadFile())) {
-      try (PeerConnection connection = network.openConnection(source)) {
-        CheckpointTransfer.receiveFile(connection, shard, channel, () -> isClosed);
-      } catch (IOException e) {
-        setDetail("cannot download a checkpoint from " + source + ": " + e);
-        FileEraser.eraseRecursively(storage.getDownloadFile());
-        return Optional.empty();
-      }
-      channel.force(true);
-    }
-    Optional<Header> header = CheckpointFile.verifyFile(storage.getDownloadFile());
-    if (header.isEmpty()) {
-      FileEraser.eraseRecursively(storage.getDownloadFile());
-    }
-    return header;
-  }
-
   /** Returns false once the server closes, or a leader has committed this member's removal. */
   private boolean shouldContinue() {
     lastLogTerm = getState().lastTerm();
-    isRemoved = findRemoval(monitor.getReports()).isPresent();
+    isRemoved = removals.findRemoval(monitor.getReports(), lastLogTerm).isPresent();
     return !isClosed && !isRemoved;
-  }
-
-  /** Returns the state of a leader that shows this member's removal. */
-  private Optional<MemberState> findRemoval(Map<String, PeerReport> reports) {
-    long version = config.membership().get().version();
-    if (config.getDesiredMembers(shard).contains(config.gatewayName())) {
-      return Optional.empty();
-    }
-    return reports.values().stream()
-        .filter(report -> report.membershipVersion() >= version)
-        .filter(report -> report.excludesMember(shard, config.gatewayName()))
-        .map(report -> report.getState(shard))
-        .filter(state -> state.term() >= lastLogTerm)
-        .filter(state -> state.commitIndex() >= driver.getSubmittedIndex())
-        .findAny();
   }
 
   /**
@@ -571,7 +571,8 @@ final class GroupMember {
   private boolean confirmRemoval() throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!isClosed && System.nanoTime() - startNanos < REMOVAL_CONFIRMATION_TIMEOUT.toNanos()) {
-      Optional<MemberState> state = findRemoval(monitor.getReportsSince(startNanos));
+      Optional<MemberState> state =
+          removals.findRemoval(monitor.getReportsSince(startNanos), lastLogTerm);
       if (state.isPresent()) {
         removalState = state.get();
         return true;

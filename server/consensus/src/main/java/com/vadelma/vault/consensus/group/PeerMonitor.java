@@ -1,6 +1,7 @@
 package com.vadelma.vault.consensus.group;
 
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.consensus.comparison.ProbeTimer;
 import com.vadelma.vault.consensus.transport.PeerConnection;
 import com.vadelma.vault.consensus.transport.PeerConnection.FrameType;
 import com.vadelma.vault.consensus.transport.PeerNetwork;
@@ -38,6 +39,7 @@ final class PeerMonitor implements AutoCloseable {
   private final Set<Integer> hostedShards;
   private final Map<String, Thread> pollers = new ConcurrentHashMap<>();
   private final Map<String, Sample> samples = new ConcurrentHashMap<>();
+  private final Map<String, ProbeTimer> timers = new ConcurrentHashMap<>();
   private final Set<String> stoppedPeers = ConcurrentHashMap.newKeySet();
 
   /** {@code hostedShards} is a thread-safe view. */
@@ -78,6 +80,18 @@ final class PeerMonitor implements AutoCloseable {
     return reports;
   }
 
+  /**
+   * Returns the longest poll since the last call, or the greatest value if {@code peer} is lost.
+   */
+  long pollRoundTripNanos(String peer) {
+    long nanos = getTimer(peer).pollMaxNanos(System.nanoTime());
+    return samples.containsKey(peer) ? nanos : Long.MAX_VALUE;
+  }
+
+  private ProbeTimer getTimer(String peer) {
+    return timers.computeIfAbsent(peer, _ -> new ProbeTimer());
+  }
+
   /** Returns the gateways whose machine answers but whose Raft port is closed. */
   Set<String> getStoppedPeers() {
     return Set.copyOf(stoppedPeers);
@@ -116,8 +130,10 @@ final class PeerMonitor implements AutoCloseable {
     try {
       while (!isSpare) {
         long requestNanos = System.nanoTime();
+        getTimer(peer).startProbe(requestNanos);
         byte[] reply =
             connection.sendRequest(FrameType.STATUS, 0, new byte[0], PeerNetwork.REQUEST_TIMEOUT);
+        getTimer(peer).finishProbe(System.nanoTime());
         PeerReport report = Json.MAPPER.readValue(reply, PeerReport.class);
         samples.put(peer, new Sample(requestNanos, report));
         stoppedPeers.remove(peer);

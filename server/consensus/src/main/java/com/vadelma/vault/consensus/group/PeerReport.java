@@ -1,5 +1,6 @@
 package com.vadelma.vault.consensus.group;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ProviderAccess;
@@ -7,6 +8,7 @@ import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param isWarmingUp see {@code ReplicaHost#isWarmingUp}
  * @param providerRoundTripMillis see {@code ReplicaHost#getProviderRoundTripMillis}
  * @param service null from releases before 0.4.0
+ * @param comparison null from a gateway of the paged engine
  */
 record PeerReport(
     long membershipVersion,
@@ -30,7 +33,13 @@ record PeerReport(
     @Nullable Set<Integer> warmShards,
     boolean isWarmingUp,
     long providerRoundTripMillis,
-    @Nullable ServiceReport service) {
+    @Nullable ServiceReport service,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ComparisonReport comparison) {
+  /** Returns the members that the gateway, as the leader, has selected for the desired ones. */
+  Optional<List<String>> findSubstitutedMembers(int shard) {
+    return Optional.ofNullable(comparison).map(part -> part.selectedMembersByShard().get(shard));
+  }
+
   MemberHealth getHealth(int shard) {
     return service == null
         ? MemberHealth.HEALTHY

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,11 @@ final class SuccessorSelector implements AutoCloseable {
     }
   }
 
+  @Nullable String findSuccessor() {
+    SuccessorStream current = stream;
+    return current == null ? null : current.getSuccessor();
+  }
+
   /** Returns whether {@code peer} is the successor and lacks only the latest updates. */
   boolean isCurrent(String peer) {
     SuccessorStream current = stream;
@@ -80,13 +86,15 @@ final class SuccessorSelector implements AutoCloseable {
   }
 
   /** Call it while this member does not lead, in case it wins the next election. */
-  void prepareElection(MemberState state, Map<String, PeerReport> reports) {
+  void prepareElection(
+      MemberState state, Map<String, PeerReport> reports, Predicate<PeerReport> canTakeOver) {
     close();
-    driver.setExpectsTransfer(findWarmerMember(state, reports).isPresent());
+    driver.setExpectsTransfer(findWarmerMember(state, reports, canTakeOver).isPresent());
   }
 
   /** Returns a member that would serve at once, if this one would not. */
-  Optional<String> findWarmerMember(MemberState state, Map<String, PeerReport> reports) {
+  Optional<String> findWarmerMember(
+      MemberState state, Map<String, PeerReport> reports, Predicate<PeerReport> canTakeOver) {
     return state.members().stream()
         .filter(
             peer -> {
@@ -97,6 +105,7 @@ final class SuccessorSelector implements AutoCloseable {
                   && !report.isDraining()
                   && report.getHealth(shard) == MemberHealth.HEALTHY
                   && report.providerAccess() == ProviderAccess.CONNECTED
+                  && canTakeOver.test(report)
                   && report.getState(shard).role() == Role.FOLLOWER
                   && report.getState(shard).hasAppliedNearly(state.commitIndex());
             })

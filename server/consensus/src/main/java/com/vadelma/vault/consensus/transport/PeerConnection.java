@@ -61,7 +61,11 @@ public final class PeerConnection implements AutoCloseable {
     EXCHANGE_REVOCATIONS,
     /** Sent only to a gateway whose {@code PeerReport} accepts it. */
     WARM_UPDATE,
-    HEARTBEAT;
+    HEARTBEAT,
+    /**
+     * Asks whether a shard may move onto the receiver: | reservation (1) |, then | granted (1) |.
+     */
+    RESERVE_MOVE;
 
     private static final FrameType[] VALUES = values();
   }

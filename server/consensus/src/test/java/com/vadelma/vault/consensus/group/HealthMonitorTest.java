@@ -79,7 +79,7 @@ class HealthMonitorTest implements ReplicaHost {
     reports.put(
         peer,
         new PeerReport(
-            1, false, ProviderAccess.CONNECTED, Set.of(), Map.of(), null, false, 1, service));
+            1, false, ProviderAccess.CONNECTED, Set.of(), Map.of(), null, false, 1, service, null));
   }
 
   private MemberHealth runTicks(int tickCount, boolean hasProgress) {

@@ -38,7 +38,8 @@ class HoldDownsTest {
       int expectedSeconds) {
     var holdDowns = new HoldDowns();
     var report =
-        new PeerReport(1, false, peerAccess, Set.of(), Map.of(), Set.of(), false, peerMillis, null);
+        new PeerReport(
+            1, false, peerAccess, Set.of(), Map.of(), Set.of(), false, peerMillis, null, null);
     holdDowns.updateHoldDowns(access, millis, Map.of("g1", report), 0);
 
     int seconds = 0;

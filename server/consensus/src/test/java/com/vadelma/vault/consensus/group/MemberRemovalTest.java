@@ -132,6 +132,7 @@ class MemberRemovalTest {
             null,
             false,
             1,
-            service);
+            service,
+            null);
   }
 }

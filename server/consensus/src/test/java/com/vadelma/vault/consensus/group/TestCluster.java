@@ -10,8 +10,10 @@ import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.consensus.ProviderDelays;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.consensus.WriteAccess;
+import com.vadelma.vault.consensus.comparison.Delay;
 import com.vadelma.vault.consensus.ratis.GroupStorage;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -232,6 +235,10 @@ final class TestCluster implements AutoCloseable {
     volatile Set<String> unroutableGateways = Set.of();
     volatile WriteAccess writeAccess = WriteAccess.UNKNOWN;
     volatile Set<Integer> suspectedProviders = Set.of();
+
+    /** Set it before the start to make the shards move by the comparison of gateways. */
+    volatile Delay providerDelay;
+
     private final int port = findFreePort();
     private volatile int advertisedPort = port;
     private final NodeTls tls;
@@ -335,6 +342,27 @@ final class TestCluster implements AutoCloseable {
     @Override
     public long getProviderRoundTripMillis() {
       return providerRoundTripMillis;
+    }
+
+    @Override
+    public Optional<ProviderDelays> findProviderDelays() {
+      return Optional.ofNullable(providerDelay)
+          .map(
+              _ ->
+                  new ProviderDelays() {
+                    @Override
+                    public Delay pollDelay() {
+                      return providerDelay;
+                    }
+
+                    @Override
+                    public PutReport getPutReport() {
+                      return PutReport.NONE;
+                    }
+
+                    @Override
+                    public void setMemberReports(List<PutReport> reports) {}
+                  });
     }
 
     @Override

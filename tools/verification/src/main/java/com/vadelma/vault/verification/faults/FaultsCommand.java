@@ -109,6 +109,9 @@ public final class FaultsCommand implements Callable<Integer> {
           "the scenario clock-jumps needs libfaketime, which is not installed; install it"
               + " (apt-get install libfaketime), or give a --scenario list without clock-jumps");
     }
+    if (overrides.getEngine() == ShardSettings.Engine.PAGED) {
+      removeObliviousScenarios();
+    }
     long runSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(1_000_000_000);
     Path directory =
         Files.createTempDirectory(
@@ -143,6 +146,17 @@ public final class FaultsCommand implements Callable<Integer> {
     DurableFiles.deleteRecursively(directory);
     System.out.println("PASSED " + HistoryChecker.countStatuses(recorder.getHistory()));
     return 0;
+  }
+
+  private void removeObliviousScenarios() {
+    if (scenarios.equals(List.of(Scenario.values()))) {
+      scenarios = scenarios.stream().filter(scenario -> !scenario.needsObliviousEngine()).toList();
+    }
+    for (Scenario scenario : scenarios) {
+      if (scenario.needsObliviousEngine()) {
+        throw new ConfigException("the scenario " + scenario + " needs --set engine=oblivious");
+      }
+    }
   }
 
   private void recordLoad(Path file, LoadSettings settings, HistoryRecorder recorder)

@@ -154,7 +154,11 @@ final class FaultyCluster implements AutoCloseable {
         node.draining());
   }
 
-  private Map<String, Long> findPids() {
+  ProxyNetwork getNetwork() {
+    return network;
+  }
+
+  Map<String, Long> findPids() {
     Map<String, Long> pids = new HashMap<>();
     selectNativeNames(getAllNames())
         .forEach(name -> cluster.findPid(name).ifPresent(pid -> pids.put(name, pid)));

@@ -166,7 +166,7 @@ record GatewayChecks(Path clusterFile, VaultClient client, List<String> names) {
     }
   }
 
-  private ClusterReport fetchReport() {
+  ClusterReport fetchReport() {
     return fetchJson(names.getFirst(), "/v1/cluster", ClusterReport.class);
   }
 

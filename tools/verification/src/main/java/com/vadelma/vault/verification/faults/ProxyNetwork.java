@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ final class ProxyNetwork implements AutoCloseable {
 
   /** From the node that opens a connection to the node that accepts it. */
   private final Set<Direction> blockedConnections = ConcurrentHashMap.newKeySet();
+
+  private final Map<Direction, IntUnaryOperator> delays = new ConcurrentHashMap<>();
 
   /** Incremented to close the connections whose bytes are being held. */
   private final AtomicInteger closeRequestCount = new AtomicInteger();
@@ -73,6 +76,15 @@ final class ProxyNetwork implements AutoCloseable {
     addDirections(blockedConnections, clients, servers);
   }
 
+  /**
+   * Holds each read from {@code client} to {@code servers} for the milliseconds that {@code
+   * delayMillis} returns for its byte count, repeatedly until that is 0.
+   */
+  void delayTraffic(String client, Collection<String> servers, IntUnaryOperator delayMillis) {
+    owners.refreshOwners();
+    servers.forEach(server -> delays.put(new Direction(client, server), delayMillis));
+  }
+
   /** Closes each connection whose bytes are being held, so that they are never delivered. */
   void closeBlockedConnections() {
     closeRequestCount.incrementAndGet();
@@ -93,6 +105,7 @@ final class ProxyNetwork implements AutoCloseable {
   void unblockAllTraffic() {
     blockedDirections.clear();
     blockedConnections.clear();
+    delays.clear();
   }
 
   @Override
@@ -154,6 +167,9 @@ final class ProxyNetwork implements AutoCloseable {
           if (count < 0) {
             return;
           }
+          if (toServer) {
+            delayRequest(count);
+          }
           destination.getOutputStream().write(buffer, 0, count);
         }
       } catch (IOException | InterruptedException e) {
@@ -161,11 +177,20 @@ final class ProxyNetwork implements AutoCloseable {
       }
     }
 
-    private boolean isBlocked(boolean toServer) throws IOException {
-      if (Stream.concat(blockedDirections.stream(), blockedConnections.stream())
-          .noneMatch(direction -> direction.hasEndpoint(serverName))) {
-        return false;
+    private void delayRequest(int byteCount) throws IOException, InterruptedException {
+      while (delays.keySet().stream().anyMatch(direction -> direction.hasEndpoint(serverName))) {
+        int millis =
+            delays
+                .getOrDefault(new Direction(findClientName(), serverName), _ -> 0)
+                .applyAsInt(byteCount);
+        if (millis == 0) {
+          return;
+        }
+        Thread.sleep(millis);
       }
+    }
+
+    private String findClientName() throws IOException {
       String name = clientName;
       if (name == null) {
         // Dropping a connection of unknown origin keeps the partition complete.
@@ -175,6 +200,15 @@ final class ProxyNetwork implements AutoCloseable {
                 .orElseThrow(() -> new IOException("no running node owns the connection"));
         clientName = name;
       }
+      return name;
+    }
+
+    private boolean isBlocked(boolean toServer) throws IOException {
+      if (Stream.concat(blockedDirections.stream(), blockedConnections.stream())
+          .noneMatch(direction -> direction.hasEndpoint(serverName))) {
+        return false;
+      }
+      String name = findClientName();
       return blockedConnections.contains(new Direction(name, serverName))
           || blockedDirections.contains(
               toServer ? new Direction(name, serverName) : new Direction(serverName, name));

@@ -1,6 +1,7 @@
 package com.vadelma.vault.verification.faults;
 
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** The scenarios of the fault suite, in the order in which they run. */
@@ -34,7 +35,11 @@ public enum Scenario {
   HALF_OF_GATEWAYS_DOWN(Layout.FOUR_GATEWAYS, ScenarioSteps::loseHalfOfGateways),
   SHARD_SPLIT(Layout.FOUR_GATEWAYS, ScenarioSteps::splitShards),
   KILLED_ZONE(Layout.ZONES, ScenarioSteps::killZone),
-  ISOLATED_ZONE(Layout.ZONES, ScenarioSteps::isolateZone);
+  ISOLATED_ZONE(Layout.ZONES, ScenarioSteps::isolateZone),
+  SLOW_GATEWAY_DISK(steps -> steps.prepareSlowGateway().delaySyncs()),
+  THROTTLED_GATEWAY(steps -> steps.prepareSlowGateway().throttleProcess()),
+  LOSSY_PROVIDER_PATH(steps -> steps.prepareSlowGateway().losePackets()),
+  DROPPED_LARGE_PUTS(steps -> steps.prepareSlowGateway().dropLargePuts());
 
   private final Layout layout;
 
@@ -52,6 +57,11 @@ public enum Scenario {
   Scenario(Layout layout, Script script) {
     this.layout = layout;
     this.script = script;
+  }
+
+  /** Returns whether it needs the comparison of gateways, which the paged engine lacks. */
+  boolean needsObliviousEngine() {
+    return EnumSet.range(SLOW_GATEWAY_DISK, DROPPED_LARGE_PUTS).contains(this);
   }
 
   Layout getLayout() {

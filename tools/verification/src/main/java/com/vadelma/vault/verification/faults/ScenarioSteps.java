@@ -32,6 +32,10 @@ final class ScenarioSteps {
     verdicts = new VerdictChecker(cluster, run);
   }
 
+  SlowGatewaySteps prepareSlowGateway() throws IOException {
+    return new SlowGatewaySteps(cluster, run, recorder);
+  }
+
   void runWithoutFaults() throws InterruptedException {
     Thread.sleep(FAULT_DURATION);
   }

@@ -1,6 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import java.util.HashMap;
@@ -44,6 +45,10 @@ public final class ClusterOverrides {
     } catch (IllegalArgumentException e) {
       throw new ConfigException("--set: " + e.getMessage(), e);
     }
+  }
+
+  public ShardSettings.Engine getEngine() {
+    return getSettings().toSettings().engine();
   }
 
   LocalClusterOptions createOptions() {

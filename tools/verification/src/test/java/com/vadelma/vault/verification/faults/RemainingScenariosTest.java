@@ -16,6 +16,7 @@ class RemainingScenariosTest {
     scenarios.removeAll(FaultSuiteTest.ZONE_SCENARIOS);
     scenarios.removeAll(LongScenariosTest.SCENARIOS);
 
+    scenarios.removeIf(Scenario::needsObliviousEngine);
     FaultSuiteTest.assertScenariosPass(scenarios);
   }
 }
