@@ -20,6 +20,7 @@
     <module>server/shard</module>
     <module>server/storage</module>
     <module>server/engine</module>
+    <module>server/migration</module>
     <module>server/gateway</module>
     <module>client</module>
     <module>cli/deployment</module>
@@ -122,6 +123,11 @@
       <dependency>
         <groupId>com.vadelma.vault</groupId>
         <artifactId>vadelma-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-migration</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

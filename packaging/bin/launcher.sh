@@ -69,6 +69,12 @@ run_vadelma() {
       options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=5 -XX:+UseTransparentHugePages)
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
+    upgrade | cluster)
+      # A conversion encrypts whole shards, which needs the optimizing compiler's AES instructions.
+      options=(-XX:+UseG1GC -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders)
+      [[ $command == cluster ]] || options+=(-XX:MaxRAMPercentage=55)
+      read -ra extra_options <<<"${VADELMA_OPTS:-}"
+      ;;
     *)
       # These commands end before the optimizing compiler pays for itself.
       options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)

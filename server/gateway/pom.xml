@@ -28,6 +28,10 @@
       <artifactId>vadelma-engine</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-migration</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http2</artifactId>
     </dependency>

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * would pass for that node's own, and one copy of the data would silently count as two.
  */
 public final class DataDirectory implements AutoCloseable {
+  /** Exists in a gateway's directory from the start of a conversion until its groups are seeded. */
+  public static final String CONVERSION_DIRECTORY = "conversion";
+
+  /** Holds the erasures that a gateway has confirmed, and those that it waits for. */
+  public static final String ERASURE_FILE = "erasure.json";
+
   private static final int FORMAT_VERSION = 2;
   private static final String IDENTITY_FILE = "identity.json";
   private static final String LOCK_FILE = "lock";
@@ -63,7 +69,7 @@ public final class DataDirectory implements AutoCloseable {
    */
   public static DataDirectory open(Path directory, String clusterId, String nodeName)
       throws IOException {
-    return open(directory, new Identity(FORMAT_VERSION, clusterId, nodeName, null));
+    return open(directory, new Identity(FORMAT_VERSION, clusterId, nodeName, null), false);
   }
 
   /** Opens a gateway's directory, and also refuses the data of another engine or pad format. */
@@ -72,10 +78,18 @@ public final class DataDirectory implements AutoCloseable {
     PadFormat padFormat = settings.engine() == Engine.OBLIVIOUS ? settings.padFormat() : null;
     return open(
         config.dataDirectory(),
-        new Identity(FORMAT_VERSION, config.clusterId(), config.name(), padFormat));
+        new Identity(FORMAT_VERSION, config.clusterId(), config.name(), padFormat),
+        false);
   }
 
-  private static DataDirectory open(Path directory, Identity identity) throws IOException {
+  /** Opens a gateway's directory of either engine, and leaves it usable for its earlier release. */
+  public static DataDirectory openForConversion(GatewayConfig config) throws IOException {
+    var identity = new Identity(FORMAT_VERSION, config.clusterId(), config.name(), null);
+    return open(config.dataDirectory(), identity, true);
+  }
+
+  private static DataDirectory open(Path directory, Identity identity, boolean isConversion)
+      throws IOException {
     DurableFiles.createDirectories(directory);
     Path path = directory.toRealPath();
     if (!OPEN_DIRECTORIES.add(path)) {
@@ -96,8 +110,11 @@ public final class DataDirectory implements AutoCloseable {
         throw createInUseException(path);
       }
       Release.checkNoDowngrade(path);
-      opened.claimDirectory(identity);
-      Release.recordVersionDurably(path);
+      Identity stored = opened.claimDirectory(identity);
+      if (!isConversion) {
+        opened.checkFormat(stored, identity);
+        Release.recordVersionDurably(path);
+      }
       PageCache.evictFiles(path, path.resolve(LOCK_FILE));
       opened.ownerFiles.add(FileIdentity.readFrom(path.resolve(LOCK_FILE)));
       opened.ownerFiles.add(FileIdentity.readFrom(path.resolve(IDENTITY_FILE)));
@@ -110,6 +127,24 @@ public final class DataDirectory implements AutoCloseable {
 
   public Path getPath() {
     return path;
+  }
+
+  /** Returns the format of an oblivious gateway's directory, and otherwise null. */
+  public @Nullable PadFormat readPadFormat() {
+    return readIdentity().obliviousPadFormat();
+  }
+
+  /** Makes this the directory of an oblivious gateway, which no paged gateway opens. */
+  public void commitFormatDurably(PadFormat padFormat) throws IOException {
+    Release.recordVersionDurably(path);
+    Identity stored = readIdentity();
+    Json.writeFileDurably(
+        path.resolve(IDENTITY_FILE),
+        new Identity(FORMAT_VERSION, stored.clusterId(), stored.nodeName(), padFormat));
+  }
+
+  private Identity readIdentity() {
+    return Json.readFile(path.resolve(IDENTITY_FILE), Identity.class);
   }
 
   /** Returns whether the directory was new or wiped when it was opened. */
@@ -130,15 +165,15 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private void claimDirectory(Identity expected) throws IOException {
+  private Identity claimDirectory(Identity expected) throws IOException {
     Path file = path.resolve(IDENTITY_FILE);
     if (!Files.exists(file)) {
       checkEmpty();
       Json.writeFileDurably(file, expected);
       wasEmpty = true;
-      return;
+      return expected;
     }
-    Identity actual = Json.readFile(file, Identity.class);
+    Identity actual = readIdentity();
     ConfigFiles.checkFormatVersion(file, actual.formatVersion(), FORMAT_VERSION);
     if (!actual.clusterId().equals(expected.clusterId())
         || !actual.nodeName().equals(expected.nodeName())) {
@@ -152,14 +187,24 @@ public final class DataDirectory implements AutoCloseable {
                   expected.nodeName(),
                   expected.clusterId()));
     }
+    return actual;
+  }
+
+  private void checkFormat(Identity actual, Identity expected) throws IOException {
+    if (actual.obliviousPadFormat() != null && Files.exists(path.resolve(CONVERSION_DIRECTORY))) {
+      throw new ConfigException(
+          "the conversion of data directory %s is unfinished; repeat 'vadelma upgrade convert' at all gateways"
+              .formatted(path));
+    }
     if (actual.obliviousPadFormat() != expected.obliviousPadFormat()) {
       throw new ConfigException(
           ("data directory %s was created with %s, but the bundle has %s; both are fixed when a"
-                  + " cluster is created, so restore gateway.json from the cluster's bundles")
+               + " cluster is created, so restore gateway.json from the cluster's bundles, or run"
+               + " 'vadelma upgrade convert'")
               .formatted(path, actual.describeSettings(), expected.describeSettings()));
     }
     if (actual.formatVersion() < FORMAT_VERSION) {
-      Json.writeFileDurably(file, expected);
+      Json.writeFileDurably(path.resolve(IDENTITY_FILE), expected);
     }
   }
 

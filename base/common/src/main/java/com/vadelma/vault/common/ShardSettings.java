@@ -91,6 +91,17 @@ public record ShardSettings(
   /** The keys that the bundles of releases 0.1.0 to 0.4.0 lack, and that those releases refuse. */
   public static final List<String> ENGINE_KEYS = List.of("engine", "pad_format", "dummy_ratio");
 
+  /** The keys that have no effect on the records of the oblivious engine. */
+  public static final List<String> PAGED_KEYS =
+      List.of(
+          "page_bytes",
+          "space_factor",
+          "min_pad_pool_size",
+          "relocation_floor",
+          "pad_pool_fraction",
+          "pad_seed_bytes",
+          "data_pieces");
+
   /** A key that stored topologies and bundles may have. Its value has no effect. */
   public static final String REMOVED_KEY = "forward_writes";
 
@@ -195,6 +206,10 @@ public record ShardSettings(
 
   /** Returns these settings for the oblivious engine. */
   public ShardSettings withObliviousEngine(PadFormat newPadFormat) {
+    return withObliviousEngine(newPadFormat, dummyRatio);
+  }
+
+  public ShardSettings withObliviousEngine(PadFormat newPadFormat, double newDummyRatio) {
     return new ShardSettings(
         pageBytes,
         spaceFactor,
@@ -208,7 +223,7 @@ public record ShardSettings(
         padPoolFraction,
         Engine.OBLIVIOUS,
         newPadFormat,
-        dummyRatio);
+        newDummyRatio);
   }
 
   /**

@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.deployment.ClusterFile;
+import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.SettingsOverrides;
@@ -106,6 +107,8 @@ final class ClusterStartCommand implements Callable<Integer> {
               + " password and, if the server has no synchronous standby, replicated_storage.")
   private Map<Integer, Path> postgresqlFiles = new TreeMap<>();
 
+  @Mixin private ConversionFlags conversionFlags = new ConversionFlags();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (spaceFactor != null) {
@@ -123,13 +126,17 @@ final class ClusterStartCommand implements Callable<Integer> {
             .setShardCount(shardCount)
             .setReplicaCount(replicaCount)
             .setProviderCapacityMib(capacityMib)
-            .overrideSettings(new SettingsOverrides(settings))
             .setDetached(true);
     postgresqlFiles.forEach(
         (provider, file) ->
             options.setPostgresqlProvider(
                 provider, Json.readFile(file, PostgresqlConnection.class)));
-    LocalCluster cluster = LocalCluster.open(directory.directory, options);
+    var overrides = new SettingsOverrides(settings);
+    if (Deployment.exists(directory.directory)) {
+      LocalConversion.convertIfRequested(directory.directory, options, overrides, conversionFlags);
+    }
+    LocalCluster cluster =
+        LocalCluster.open(directory.directory, options.overrideSettings(overrides));
     List<ClusterFile.Node> outdatedNodes =
         cluster.listOutdatedNodes().stream().map(cluster::getNode).toList();
     if (!outdatedNodes.isEmpty()

@@ -1,17 +1,36 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Release;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.deployment.Deployment;
+import com.vadelma.vault.deployment.SettingsOverrides;
+import com.vadelma.vault.gateway.GatewayConversion;
+import com.vadelma.vault.gateway.membership.ClusterReport;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "upgrade",
-    description = "Prepare the upgrade of a running cluster to this release.")
+    description = "Prepare an upgrade to this release, or convert a cluster's stored data.")
 final class UpgradeCommand {
+  private static final String BUNDLE_DESCRIPTION =
+      "The bundle directory of each gateway on this machine.";
+
   @Command(
       name = "check",
       description = {
@@ -20,12 +39,27 @@ final class UpgradeCommand {
         "Run it from the new release before anything stops. It changes nothing.",
         "Exit code: 0 if the upgrade can start, 7 if a step must come first."
       })
-  int checkUpgrade(@Mixin DirectoryOption directory) throws IOException {
+  int checkUpgrade(
+      @Mixin DirectoryOption directory,
+      @Option(
+              names = "--set",
+              paramLabel = "KEY=VALUE",
+              description =
+                  "With engine=oblivious, also check the conversion, and state its time and space.")
+          @Nullable Map<String, String> settings)
+      throws IOException {
+    var overrides = new SettingsOverrides(Objects.requireNonNullElse(settings, Map.of()));
     Deployment deployment = directory.openDeployment();
     try (var observer =
         new ClusterObserver(ClientConfig.readClusterFile(deployment.getClusterFile()))) {
-      List<UpgradeCheck.Finding> findings =
-          new UpgradeCheck(deployment, observer.fetchReport(), observer.getClient()).listFindings();
+      ClusterReport report = observer.fetchReport();
+      var findings =
+          new ArrayList<>(
+              new UpgradeCheck(deployment, report, observer.getClient()).listFindings());
+      if (deployment.readEngine() == Engine.PAGED && LocalConversion.isRequested(overrides)) {
+        findings.addAll(new ConversionCheck(deployment, report, overrides).listFindings());
+        findings.sort(Comparator.comparing(UpgradeCheck.Finding::kind));
+      }
       findings.forEach(
           finding -> System.out.println(finding.kind().getHeading() + ": " + finding.text()));
       boolean isBlocked =
@@ -37,5 +71,68 @@ final class UpgradeCommand {
           Release.VERSION);
       return isBlocked ? ExitCode.DEGRADED : ExitCode.OK;
     }
+  }
+
+  @Command(
+      name = "convert",
+      description = {
+        "Convert a stopped cluster from the paged engine to the oblivious one.",
+        "Stop all gateways, then run this on each of their machines at the same time. It can be"
+            + " interrupted and repeated. See docs/conversion.md."
+      })
+  int convertCluster(
+      @Parameters(arity = "1..*", paramLabel = "BUNDLE", description = BUNDLE_DESCRIPTION)
+          List<Path> bundles,
+      @Option(
+              names = "--set",
+              paramLabel = "KEY=VALUE",
+              description = "The new engine's pad_format or dummy_ratio.")
+          @Nullable Map<String, String> settings,
+      @Mixin ConversionFlags flags)
+      throws IOException, InterruptedException {
+    var overrides = new SettingsOverrides(Objects.requireNonNullElse(settings, Map.of()));
+    if (!Set.of("pad_format", "dummy_ratio").containsAll(overrides.values().keySet())) {
+      throw new ConfigException(
+          "--set has the keys %s; give only pad_format and dummy_ratio"
+              .formatted(overrides.values().keySet()));
+    }
+    try (var conversion = new GatewayConversion(bundles, new ConversionProgress())) {
+      conversion.convertCluster(flags.createOptions(overrides));
+    }
+    System.out.println(
+        "The cluster is converted. Start the gateways, and run 'vadelma upgrade finish'.");
+    return ExitCode.OK;
+  }
+
+  @Command(
+      name = "abort",
+      description = {
+        "Delete what an unfinished conversion has written, to keep the paged engine.",
+        "Run it like 'upgrade convert'."
+      })
+  int abortConversion(
+      @Parameters(arity = "1..*", paramLabel = "BUNDLE", description = BUNDLE_DESCRIPTION)
+          List<Path> bundles)
+      throws IOException {
+    try (var conversion = new GatewayConversion(bundles, new ConversionProgress())) {
+      conversion.abortConversion();
+    }
+    System.out.println("The providers hold nothing of the conversion. Start the gateways.");
+    return ExitCode.OK;
+  }
+
+  @Command(
+      name = "finish",
+      description = "Record a conversion in the directory of 'init', so that new bundles have it.")
+  int finishConversion(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "FILE", description = "A converted gateway's gateway.json.")
+          Path configFile)
+      throws IOException {
+    Deployment deployment = directory.openDeployment();
+    deployment.recordConversion(Json.readFile(configFile, GatewayConfig.class));
+    ConversionProgress.printPagedSettings(deployment);
+    System.out.println("The bundles in " + deployment.getDirectory() + " name the new engine.");
+    return ExitCode.OK;
   }
 }

@@ -11,6 +11,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.crypto.Keyring;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -230,6 +231,45 @@ public final class Deployment {
   public List<Path> renewCertificates() throws IOException {
     return DeploymentLock.runLocked(
         this, () -> new BundleWriter(this, readTopology(), readState()).renewCertificates());
+  }
+
+  public Engine readEngine() {
+    return readState().engine();
+  }
+
+  /** Makes all later bundles name the engine of {@code converted}, a gateway of this cluster. */
+  public void recordConversion(GatewayConfig converted) throws IOException {
+    ShardSettings settings = converted.shardSettings();
+    if (!converted.clusterId().equals(readState().clusterId())
+        || settings.engine() != Engine.OBLIVIOUS) {
+      throw new ConfigException(
+          "the gateway.json of %s is not that of a converted gateway of this cluster; copy the file from a gateway after 'vadelma upgrade convert'"
+              .formatted(converted.name()));
+    }
+    DeploymentLock.runLocked(
+        this,
+        () -> {
+          // Without these keys the topology is valid before and after the change of the state.
+          Topology topology = readTopology();
+          var values = new TreeMap<String, Object>(topology.resolveSettings().values());
+          values.keySet().removeAll(ShardSettings.ENGINE_KEYS);
+          if (settings.dummyRatio() != ShardSettings.DEFAULT_DUMMY_RATIO) {
+            values.put("dummy_ratio", settings.dummyRatio());
+          }
+          if (!new SettingsOverrides(values).equals(topology.resolveSettings())) {
+            DurableFiles.writeAtomically(
+                getTopologyFile(), topology.withSettings(new SettingsOverrides(values)).toToml());
+          }
+          writeStateDurably(readState().withObliviousEngine(settings.padFormat()));
+          return writeBundlesWhileLocked();
+        });
+  }
+
+  /** Returns the keys of the topology's settings that the oblivious engine ignores. */
+  public List<String> listPagedSettings() {
+    return ShardSettings.PAGED_KEYS.stream()
+        .filter(readTopology().resolveSettings().values()::containsKey)
+        .toList();
   }
 
   public int readInitialShardCount() {

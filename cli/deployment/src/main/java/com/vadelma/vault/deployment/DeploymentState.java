@@ -72,6 +72,21 @@ record DeploymentState(
     return withMembers(names, committed);
   }
 
+  DeploymentState withObliviousEngine(PadFormat newPadFormat) {
+    return new DeploymentState(
+        FORMAT_VERSION,
+        clusterId,
+        pageBytes,
+        padSeedBytes,
+        dataPieces,
+        Engine.OBLIVIOUS,
+        newPadFormat,
+        shardCount,
+        replicaCount,
+        storageNodeNames,
+        membership);
+  }
+
   DeploymentState withMembers(List<String> newNodeNames, Membership newMembership) {
     return new DeploymentState(
         FORMAT_VERSION,

@@ -212,6 +212,12 @@ public record Topology(
     return Objects.requireNonNullElse(certificateDays, 365);
   }
 
+  Topology withSettings(SettingsOverrides overrides) {
+    SettingsOverrides stored = overrides.values().isEmpty() ? null : overrides;
+    return new Topology(
+        shards, replicas, cacheMib, certificateDays, stored, keyring, gateways, nodes);
+  }
+
   SettingsOverrides resolveSettings() {
     return Objects.requireNonNullElse(settings, SettingsOverrides.NONE);
   }

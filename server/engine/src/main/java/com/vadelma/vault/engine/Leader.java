@@ -2,9 +2,7 @@ package com.vadelma.vault.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.consensus.ReplicatedLog;
-import com.vadelma.vault.directory.blocks.BlockTable;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.extents.LogExtent;
@@ -17,6 +15,7 @@ import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.Barrier;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.core.ShardCreation;
 import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.engine.records.OperationTracker;
 import com.vadelma.vault.engine.records.RecordService;
@@ -61,9 +60,6 @@ final class Leader implements RecordImporter {
   private static final long TRANSFER_GRACE_NANOS = MILLISECONDS.toNanos(40);
 
   private static final int MAX_PENDING_OPERATIONS = 32_768;
-
-  /** Leaves the directory room for all stores that have been admitted. */
-  private static final int MAX_ADMITTED_BLOCKS = BlockTable.MAX_BLOCK_COUNT - (4 << 20);
 
   private enum Phase {
     BEGINNING,
@@ -336,31 +332,13 @@ final class Leader implements RecordImporter {
     if (!hasProposedFormat && reservedBlockCount.isPresent()) {
       hasProposedFormat = true;
       proposer.enqueueCommand(
-          new Command.Create(
-              selectClosingProvider(),
-              context.settings.padFormat().getPadBytes(),
-              context.settings.dummyRatio(),
+          ShardCreation.createFormat(
+              context.shard,
+              context.settings,
+              environment.membership().get(),
               reservedBlockCount.getAsInt()),
           _ -> {});
     }
-  }
-
-  /** The closing provider has most of the traffic, so the role rotates and avoids PostgreSQL. */
-  private int selectClosingProvider() {
-    Membership membership = environment.membership().get();
-    List<Integer> nativeProviders =
-        membership.nodes().stream()
-            .map(Membership.StorageMember::provider)
-            .distinct()
-            .filter(
-                provider ->
-                    membership.listActiveNodes(provider).stream()
-                        .allMatch(node -> node.kind() == Membership.StorageKind.NATIVE))
-            .sorted()
-            .toList();
-    return nativeProviders.isEmpty()
-        ? context.shard % Membership.PROVIDER_COUNT
-        : nativeProviders.get(context.shard % nativeProviders.size());
   }
 
   private void resizeCache() {
@@ -413,7 +391,7 @@ final class Leader implements RecordImporter {
   }
 
   private boolean isFull() {
-    return storage.isSpaceLow() || directory.getBlockCount() > MAX_ADMITTED_BLOCKS;
+    return storage.isSpaceLow() || directory.getBlockCount() > ShardCreation.MAX_ADMITTED_BLOCKS;
   }
 
   private RefusalCause diagnoseStall() {

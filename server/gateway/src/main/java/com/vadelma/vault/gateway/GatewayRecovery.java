@@ -249,16 +249,8 @@ public final class GatewayRecovery {
   private static Membership updateMembership(
       GatewayConfig config, Keyring keyring, StorageTransport transport, Listener listener)
       throws IOException {
-    var backup =
-        new DocumentBackup<>(DocumentType.MEMBERSHIP, keyring, config.shardSettings(), transport);
     Membership saved = MembershipFile.read(config.membershipFile());
-    Membership newest = saved;
-    Membership previous;
-    // The nodes that a newer version adds may hold a still newer one.
-    do {
-      previous = newest;
-      newest = backup.readNewestValue(previous, previous);
-    } while (newest.version() > previous.version());
+    Membership newest = readNewestMembership(config, keyring, transport, saved);
     if (newest.version() > saved.version()) {
       if (!newest.hasGateway(config.name())) {
         throw new ConfigException(
@@ -270,6 +262,38 @@ public final class GatewayRecovery {
       listener.onMembershipUpdated(config.name(), new MembershipChange(saved, newest));
     }
     return newest;
+  }
+
+  static Membership readNewestMembership(
+      GatewayConfig config, Keyring keyring, StorageTransport transport, Membership known) {
+    var backup =
+        new DocumentBackup<>(DocumentType.MEMBERSHIP, keyring, config.shardSettings(), transport);
+    Membership newest = known;
+    Membership previous;
+    // The nodes that a newer version adds may hold a still newer one.
+    do {
+      previous = newest;
+      newest = backup.readNewestValue(previous, previous);
+    } while (newest.version() > previous.version());
+    return newest;
+  }
+
+  /** Updates a bundle that may be old, as a recovery does, for a conversion from the backups. */
+  static void updateDocuments(
+      GatewayConfig config,
+      Keyring keyring,
+      Membership membership,
+      StorageTransport transport,
+      boolean acceptsDamage)
+      throws IOException {
+    var options = new Options(Set.of(), false, acceptsDamage, false);
+    MembershipFile.writeDurably(config.membershipFile(), membership, config.clusterId());
+    updateShardMap(config, keyring, membership, transport, options);
+    updateCredentials(config, keyring, membership, transport, options);
+    if (acceptsDamage) {
+      RecoveredKeyMarker.writeDurably(config, keyring);
+    }
+    AuditStartExchange.recordRecovery(config.dataDirectory());
   }
 
   /** Updates the bundle's credentials from their backup, so that revoked tokens stay revoked. */

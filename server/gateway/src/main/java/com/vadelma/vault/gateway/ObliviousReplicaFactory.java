@@ -6,6 +6,7 @@ import com.vadelma.vault.engine.EngineEnvironment;
 import com.vadelma.vault.engine.ObliviousShard;
 import com.vadelma.vault.engine.workers.RemoteJobRunner;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
+import com.vadelma.vault.migration.converter.PagedExtentDeleter;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageTransport;
 import io.netty.channel.EventLoop;
@@ -63,24 +64,25 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
                 documents.getMembership(),
                 jobs.load(),
                 services.metrics()));
+    var environment =
+        new EngineEnvironment(
+            shard,
+            frontEnd.getShards()::getShardCount,
+            services.config().shardSettings(),
+            scheduler,
+            new SecureRandom(),
+            documents.getKeyring(),
+            documents.getMembership(),
+            openTransport(loop, scheduler, resources),
+            jobRunner,
+            services.cacheMemory(),
+            services.metrics(),
+            services.metrics(),
+            largeRecordThread,
+            snapshotThread);
     var replica =
-        new ObliviousShard(
-            new EngineEnvironment(
-                shard,
-                frontEnd.getShards()::getShardCount,
-                services.config().shardSettings(),
-                scheduler,
-                new SecureRandom(),
-                documents.getKeyring(),
-                documents.getMembership(),
-                openTransport(loop, scheduler, resources),
-                jobRunner,
-                services.cacheMemory(),
-                services.metrics(),
-                services.metrics(),
-                largeRecordThread,
-                snapshotThread),
-            frontEnd.getSplitTransport().createEnvironment(shard));
+        new ObliviousShard(environment, frontEnd.getSplitTransport().createEnvironment(shard));
+    PagedExtentDeleter.startDeleter(environment, replica);
     // The job threads outlive the replica, so its jobs must be cancelled before its thread ends.
     resources.add(() -> scheduler.execute(replica::stopLeading));
     return new Replica(replica, scheduler);

@@ -65,7 +65,9 @@ class LayeringTest {
     "shard, network common crypto protocol consensus directory",
     "storage, common crypto protocol directory",
     "engine, common crypto protocol consensus directory shard storage",
-    "gateway, network common crypto protocol consensus directory shard storage engine postgresql",
+    "migration, common crypto protocol consensus directory shard storage engine",
+    "gateway, network common crypto protocol consensus directory shard storage engine migration"
+        + " postgresql",
     "deployment, common crypto client",
     "bench, client"
   })

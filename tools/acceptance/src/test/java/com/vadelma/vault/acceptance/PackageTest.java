@@ -42,6 +42,7 @@ class PackageTest {
               "shard",
               "storage",
               "engine",
+              "migration",
               "gateway"));
 
   @TempDir static Path directory;

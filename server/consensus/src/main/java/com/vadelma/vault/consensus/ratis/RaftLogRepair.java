@@ -46,17 +46,29 @@ final class RaftLogRepair {
     }
     for (LogSegmentPath path : paths) {
       var segment = new Segment(path.getPath());
-      LogSegment.readSegmentFile(
-          path.getPath().toFile(),
-          path.getStartEnd(),
-          RatisSettings.MAX_BATCH_SIZE,
-          CorruptionPolicy.WARN_AND_RETURN,
-          null,
-          segment);
+      readSegment(path, segment);
       addSegment(segment);
     }
     if (!continuesCheckpoint()) {
       discardRetained();
+    }
+  }
+
+  private static void readSegment(LogSegmentPath path, Consumer<LogEntryProto> visitor)
+      throws IOException {
+    LogSegment.readSegmentFile(
+        path.getPath().toFile(),
+        path.getStartEnd(),
+        RatisSettings.MAX_BATCH_SIZE,
+        CorruptionPolicy.WARN_AND_RETURN,
+        null,
+        visitor);
+  }
+
+  /** Reads the entries that would remain, in order. Call it instead of {@link #repairDurably}. */
+  void readRetainedEntries(Consumer<LogEntryProto> visitor) throws IOException {
+    for (Segment segment : retained) {
+      readSegment(LogSegmentPath.matchLogSegment(segment.file), visitor);
     }
   }
 

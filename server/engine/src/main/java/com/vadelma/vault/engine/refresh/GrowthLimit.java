@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  * shard. Overwrites need no more space, and the rest is for refreshes and for the loss of a node.
  */
 public final class GrowthLimit {
-  private static final double MAX_USED_FRACTION = 0.8;
+  public static final double MAX_USED_FRACTION = 0.8;
 
   // A provider's slots under load, per block and per step of the eviction period. A pad provider
   // also has dummy_ratio slots per block. journal/engine-refresh.md derives the values.
@@ -112,12 +112,18 @@ public final class GrowthLimit {
   /** Returns what the present blocks take at {@code provider} in steady state, before parity. */
   private double estimateBytes(Command.Create format, int provider) {
     int blockCount = Math.max(directory.getPublicBlockCount(), directory.getBlockCount());
-    int period = directory.getEvictionPeriod();
+    return estimateBytes(
+        format, provider == format.closingProvider(), blockCount, directory.getEvictionPeriod());
+  }
+
+  /** Returns the same for any shard. {@code period} is its eviction period. */
+  public static double estimateBytes(
+      Command.Create format, boolean isClosingProvider, int blockCount, int period) {
     int padSlotBytes = format.padBytes() + SlotCipher.OVERHEAD_BYTES;
     double fixedLogBytes =
         (double) FIXED_LOG_SLOTS * SLOT_BYTES + (double) SPARE_LOG_PADS * padSlotBytes;
     double slotCount = SLOTS_PER_BLOCK * blockCount + FIXED_SLOTS;
-    if (provider == format.closingProvider()) {
+    if (isClosingProvider) {
       return (slotCount + CLOSING_SLOTS_PER_PERIOD_STEP * period) * SLOT_BYTES + fixedLogBytes;
     }
     return (slotCount + format.dummyRatio() * blockCount) * padSlotBytes

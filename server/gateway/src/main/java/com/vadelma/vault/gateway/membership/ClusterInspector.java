@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.gateway.access.IdPrefixes;
@@ -61,7 +62,7 @@ final class ClusterInspector {
     this.probe = probe;
     erasureTracker =
         new ErasureTracker(
-            config.dataDirectory().resolve("erasure.json"),
+            config.dataDirectory().resolve(DataDirectory.ERASURE_FILE),
             config.shardSettings().erasureDeadlineSeconds(),
             erasureProbe,
             System.currentTimeMillis());

@@ -5,6 +5,7 @@ import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.migration.reader.PagedKeys;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -55,15 +56,27 @@ record ErasureProbe(StorageTransport transport, Supplier<Keyring> keyringSource,
             case OBLIVIOUS ->
                 createObliviousRule(node, shard, releasedNumbers.get(shard), backupPosition);
           };
-      Response response = sendRequest(node, new Request.ListExtents(rule.owner()));
-      if (!(response instanceof Response.Extents listing)
-          || listing.state().incarnation() != incarnation
-          || listing.extents().stream()
-              .anyMatch(summary -> rule.isOutdated().test(summary.extent()))) {
+      if (!meetsRule(node, incarnation, rule)
+          || (engine == Engine.OBLIVIOUS
+              && !meetsRule(node, incarnation, createConversionRule(node, shard)))) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean meetsRule(StorageMember node, long incarnation, ListingRule rule) {
+    Response response = sendRequest(node, new Request.ListExtents(rule.owner()));
+    return response instanceof Response.Extents listing
+        && listing.state().incarnation() == incarnation
+        && listing.extents().stream()
+            .noneMatch(summary -> rule.isOutdated().test(summary.extent()));
+  }
+
+  /** The extents from before a conversion hold every record that the shard had then. */
+  private ListingRule createConversionRule(StorageMember node, int shard) {
+    long owner = new PagedKeys(shard, keyringSource.get()).getOwner(node.provider());
+    return new ListingRule(owner, _ -> true);
   }
 
   /** Which of the extents of one shard at one provider must be gone. */

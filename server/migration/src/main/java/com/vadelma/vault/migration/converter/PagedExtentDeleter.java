@@ -1,0 +1,88 @@
+package com.vadelma.vault.migration.converter;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.engine.EngineEnvironment;
+import com.vadelma.vault.engine.ObliviousShard;
+import com.vadelma.vault.migration.reader.PagedKeys;
+import com.vadelma.vault.shard.api.ShardStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Deletes the paged extents of a converted shard, while this replica leads it.
+ *
+ * <p>It needs two proofs. The directory is activated, which a conversion does after its comparison
+ * and which the new backup holds. And the leader serves, so a majority of the group has committed
+ * the format, and no paged leader can be elected. An empty directory, as after a wrong edit of the
+ * setting {@code engine}, is not activated. An activated child of a later split has no such extent.
+ */
+public final class PagedExtentDeleter {
+  private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A node that returns with an old disk lists the extents again. */
+  private static final int PASSES_PER_ERASURE_DEADLINE = 8;
+
+  private final EngineEnvironment environment;
+  private final ObliviousShard shard;
+
+  /** By node id, when its next deletion is due. A node without an entry is due. */
+  private final Map<Integer, Long> dueNanosByNode = new HashMap<>();
+
+  private PagedExtentDeleter(EngineEnvironment environment, ObliviousShard shard) {
+    this.environment = environment;
+    this.shard = shard;
+  }
+
+  /** Runs on the thread of {@code shard}, until that ends. */
+  public static void startDeleter(EngineEnvironment environment, ObliviousShard shard) {
+    new PagedExtentDeleter(environment, shard).scheduleCheck();
+  }
+
+  private void scheduleCheck() {
+    environment.scheduler().schedule(CHECK_PERIOD_NANOS, this::checkShard);
+  }
+
+  private void checkShard() {
+    List<StorageMember> dueNodes = listDueNodes();
+    if (!dueNodes.isEmpty() && shard.getDirectory().getOwnership().isActivated()) {
+      var _ =
+          shard
+              .getStatus()
+              .thenAcceptAsync(status -> deleteExtents(status, dueNodes), environment.scheduler());
+    }
+    scheduleCheck();
+  }
+
+  private List<StorageMember> listDueNodes() {
+    long nowNanos = environment.scheduler().nanoTime();
+    return shard.getImporter() == null
+        ? List.of()
+        : environment.membership().get().nodes().stream()
+            .filter(node -> nowNanos - dueNanosByNode.getOrDefault(node.id(), nowNanos) >= 0)
+            .toList();
+  }
+
+  private void deleteExtents(ShardStatus status, List<StorageMember> nodes) {
+    if (status.leader() == null || !status.leader().servesFetches()) {
+      return;
+    }
+    var keys = new PagedKeys(environment.shard(), environment.keyring().get());
+    long periodNanos =
+        TimeUnit.SECONDS.toNanos(environment.settings().erasureDeadlineSeconds())
+            / PASSES_PER_ERASURE_DEADLINE;
+    for (StorageMember node : nodes) {
+      dueNanosByNode.put(node.id(), environment.scheduler().nanoTime() + periodNanos);
+      var _ =
+          OwnerExtents.deleteExtents(environment.transport(), node, keys.getOwner(node.provider()))
+              .thenAcceptAsync(
+                  isDeleted -> {
+                    if (!isDeleted) {
+                      dueNanosByNode.remove(node.id());
+                    }
+                  },
+                  environment.scheduler());
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.common.ShardSettings.Engine;
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The conversion opens the data that each release has stored. */
+class ConvertedFixtureTest {
+  static Stream<String> listReleases() throws IOException {
+    return StoredDataTest.listArchives()
+        .map(archive -> archive.getFileName().toString().replace(".tar.xz", ""))
+        .sorted();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleases")
+  void convertedClusterServesEveryRecordAndDeletesTheOldExtents(String release) throws Exception {
+    try (var cluster = InProcessCluster.openFixture(release)) {
+      var pagedExtents = cluster.listExtents(Engine.PAGED);
+      cluster.convertCluster(InProcessCluster.OPTIONS);
+      assertThat(cluster.listExtents(Engine.PAGED)).isNotEmpty().isEqualTo(pagedExtents);
+      checkCluster(cluster);
+    }
+  }
+
+  /** Without {@code UNPAUSED_NODE_NAME}, only a fallback batch holds the last delete. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4.0"})
+  void backupAloneGivesEveryRecordAndDelete(String release) throws Exception {
+    try (var cluster = InProcessCluster.openFixture(release)) {
+      cluster.deleteGatewayDisks();
+      cluster.stopProvider(StoredDataFixture.UNPAUSED_NODE_NAME);
+      assertThatThrownBy(() -> cluster.convertCluster(InProcessCluster.OPTIONS))
+          .hasMessageContainingAll("no majority", "--from-backup");
+      cluster.convertCluster(InProcessCluster.FROM_BACKUP);
+      cluster.startProvider(StoredDataFixture.UNPAUSED_NODE_NAME);
+      checkCluster(cluster);
+    }
+  }
+
+  private static void checkCluster(InProcessCluster cluster) throws IOException {
+    VaultClient client = cluster.startGateways();
+    cluster.waitUntilPagedExtentsAreDeleted();
+    cluster.assertFixtureRecords(client);
+    client.put("new", new byte[2000]);
+    assertThat(client.get("new").orElseThrow().body()).hasSize(2000);
+  }
+}

@@ -1,0 +1,149 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.migration.reader.PagedShard;
+import com.vadelma.vault.migration.reader.ReaderEnvironment;
+import com.vadelma.vault.migration.reader.RecordReader;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.api.Shard;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The reader of paged shards, on the striped archive of release 0.2.0 behind faulty nodes. */
+class PagedReaderTest {
+  private static InProcessCluster cluster;
+
+  private final Map<String, byte[]> records = new HashMap<>();
+  private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+  private int scanCount;
+  private long lostCount;
+
+  @BeforeAll
+  static void startProviders() throws IOException {
+    cluster = InProcessCluster.openFixture("0.2.0");
+  }
+
+  @AfterAll
+  static void stopProviders() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void readerOnlyReadsAndSortsEachGet() throws Exception {
+    readRecords(Long.MAX_VALUE, (_, response) -> response);
+
+    assertAllRecordsAreRead();
+    assertThat(scanCount).isOne();
+    assertThat(requests)
+        .isNotEmpty()
+        .allSatisfy(request -> assertThat(((Request.Get) request).labels()).isSorted());
+  }
+
+  @Test
+  void fullBufferDefersRecordsToFurtherScans() throws Exception {
+    long fragmentedCount =
+        StoredDataFixture.generateRecords().values().stream().filter(b -> b.length > 512).count();
+    readRecords(1, (_, response) -> response);
+
+    assertAllRecordsAreRead();
+    assertThat(scanCount).isBetween(1, (int) fragmentedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n[01]", "n[23]", "n[45]", "n[05]"})
+  void twoForgingNodesOfEachProviderAreMasked(String namePattern) throws Exception {
+    readRecords(Long.MAX_VALUE, forgeShares("p.-" + namePattern));
+    assertAllRecordsAreRead();
+  }
+
+  @Test
+  void forgedProviderMakesEveryRecordLost() throws Exception {
+    readRecords(Long.MAX_VALUE, forgeShares("p1-n."));
+
+    assertThat(records).isEmpty();
+    assertThat(lostCount).isEqualTo(StoredDataFixture.generateRecords().size());
+  }
+
+  @Test
+  void silentNodesAreNotTakenForDamage() {
+    assertThatThrownBy(
+            () ->
+                readRecords(
+                    Long.MAX_VALUE,
+                    (node, response) ->
+                        node.name().matches("p1-n[0-3]") ? new Response.Unreachable("") : response))
+        .hasMessageContainingAll("p1-n0", "do not answer");
+  }
+
+  private void assertAllRecordsAreRead() {
+    assertThat(records).containsExactlyInAnyOrderEntriesOf(StoredDataFixture.generateRecords());
+    assertThat(lostCount).isZero();
+  }
+
+  private static BiFunction<StorageMember, Response, Response> forgeShares(String namePattern) {
+    return (node, response) -> {
+      if (node.name().matches(namePattern) && response instanceof Response.Shares reply) {
+        reply.shares().stream().filter(Objects::nonNull).forEach(share -> share[0] ^= 1);
+      }
+      return response;
+    };
+  }
+
+  /** Reads the directory from honest nodes, and the pages through {@code fault}. */
+  private void readRecords(long bufferBytes, BiFunction<StorageMember, Response, Response> fault)
+      throws Exception {
+    GatewayConfig config = GatewayConfig.load(cluster.getBundle("g0"));
+    Keyring keyring = cluster.keyring;
+    Membership membership = MembershipFile.read(config.membershipFile());
+    StorageTransport honest = cluster.getTransport();
+    StorageTransport faulty =
+        (node, request, timeoutNanos, callback) -> {
+          requests.add(request);
+          honest.send(node, request, timeoutNanos, r -> callback.accept(fault.apply(node, r)));
+        };
+    PagedShard shard =
+        PagedShard.readShard(
+            new ReaderEnvironment(0, config.shardSettings(), keyring, membership, honest),
+            null,
+            false);
+    var environment = new ReaderEnvironment(0, config.shardSettings(), keyring, membership, faulty);
+    var reader = new RecordReader(environment, shard, bufferBytes);
+    var tags = new HashSet<RecordTag>();
+    scanCount =
+        reader.readRecords(
+            (tag, record) -> {
+              assertThat(tags.add(tag)).as("the record is new").isTrue();
+              records.put(new String(record.id(), StandardCharsets.UTF_8), record.body());
+            });
+    lostCount =
+        IntStream.range(0, Shard.PARTITION_COUNT)
+            .mapToObj(shard::listEntries)
+            .flatMap(List::stream)
+            .filter(entry -> reader.hasLostPage(entry.tag()))
+            .count();
+  }
+}
