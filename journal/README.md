@@ -32,6 +32,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Running jobs on workers](workers.md)
 - [Erasure, key rotation, repair and full providers](engine-refresh.md)
 - [Pacing jobs, and the steps that unblock requests](engine-pacing.md)
+- [Splits on the oblivious engine](engine-splits.md)
 - [Continuing without bad slots](damaged-slots.md)
 - [The warm successor of the oblivious engine](warm-successor.md)
 

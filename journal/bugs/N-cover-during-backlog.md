@@ -14,7 +14,8 @@ While more than 256 changed records wait for the child, it logs only records tha
 
 ## Fix
 
-None. One queue for both would need a child that keeps up with all of the parent's writes.
+None in the paged engine. One queue for both would need a child that keeps up with all of the parent's writes.
+[The oblivious engine](../engine-splits.md) has that queue, and `SplitVolumeTest.coverContinuesWhileChangesHaveABacklog` passes.
 
 ## Test
 

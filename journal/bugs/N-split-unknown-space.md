@@ -14,7 +14,8 @@ SQL does not tell the gateways' role a server's free space, so `SpaceCheck` has 
 
 ## Fix
 
-None. Refusing every such split would also stop those that fit.
+None in the paged engine. Refusing every such split would also stop those that fit.
+[The oblivious engine](../engine-splits.md) refuses them (`SpaceCheckTest.obliviousSplitNeedsThePostgresqlMembersCapacity`).
 
 ## Test
 
