@@ -35,6 +35,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Splits on the oblivious engine](engine-splits.md)
 - [Continuing without bad slots](damaged-slots.md)
 - [The warm successor of the oblivious engine](warm-successor.md)
+- [Converting paged clusters](conversion.md)
 
 ## What providers learn
 

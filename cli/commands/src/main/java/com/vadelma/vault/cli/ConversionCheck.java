@@ -34,7 +34,7 @@ final class ConversionCheck {
   private static final int MIN_CACHE_PERIOD = 160_000;
 
   /** What the providers write for one block, before parity; see docs/conversion.md. */
-  private static final int WRITTEN_BYTES_PER_BLOCK = 32_000;
+  private static final int WRITTEN_BYTES_PER_BLOCK = 48_000;
 
   private static final double REFERENCE_BYTES_PER_SECOND = 1e9;
 
@@ -66,7 +66,7 @@ final class ConversionCheck {
     double writtenBytes = (double) blockCount * WRITTEN_BYTES_PER_BLOCK;
     addFinding(
         Kind.UPGRADE,
-        "then stop all gateways, and run 'vadelma upgrade convert'. It writes about %.1f GB before parity, which takes %d minutes if the cluster sustains 1 GB/s"
+        "then stop all gateways, and run 'vadelma upgrade convert'. It writes about %.1f GB before parity, which takes %d min if the cluster sustains 1 GB/s"
             .formatted(
                 writtenBytes / 1e9,
                 (long) Math.ceil(writtenBytes / REFERENCE_BYTES_PER_SECOND / 60)));

@@ -39,9 +39,10 @@ final class LocalConversion {
     }
     List<Path> bundles =
         cluster.getGatewayNames().stream().map(deployment::getBundleDirectory).toList();
-    List<GatewayConfig> configs = bundles.stream().map(GatewayConfig::load).toList();
-    boolean converts = isRequested(overrides) || configs.stream().anyMatch(GatewayFiles::hasPlan);
-    if (!converts && configs.stream().noneMatch(GatewayFiles::hasUnfinishedAttempt)) {
+    // A bundle may be missing until the cluster is opened, so this reads none.
+    List<Path> disks = cluster.getGatewayNames().stream().map(cluster::getDataDirectory).toList();
+    boolean converts = isRequested(overrides) || disks.stream().anyMatch(GatewayFiles::hasPlan);
+    if (!converts && disks.stream().noneMatch(GatewayFiles::hasUnfinishedAttempt)) {
       return;
     }
     ConversionOptions conversionOptions = flags.createOptions(overrides);
@@ -74,7 +75,7 @@ final class LocalConversion {
     cluster.stopAll();
     List<String> names =
         cluster.getNodes().stream()
-            .filter(node -> !node.hasGatewayRole())
+            .filter(node -> node.provider() != null)
             .map(ClusterFile.Node::name)
             .toList();
     for (String name : names) {

@@ -113,7 +113,7 @@ final class UpgradeCommand {
   int abortConversion(
       @Parameters(arity = "1..*", paramLabel = "BUNDLE", description = BUNDLE_DESCRIPTION)
           List<Path> bundles)
-      throws IOException {
+      throws IOException, InterruptedException {
     try (var conversion = new GatewayConversion(bundles, new ConversionProgress())) {
       conversion.abortConversion();
     }

@@ -84,6 +84,7 @@ public final class GatewayConversion implements AutoCloseable {
       StorageEventLoops loops = resources.addStorageLoops();
       transport = resources.addStorageTransport(config, loops, tls);
       membership = readNewestMembership();
+      checkGatewaysAreStopped();
       shardMap = readNewestShardMap();
       startProbes(loops);
     } catch (IOException | RuntimeException e) {
@@ -111,7 +112,7 @@ public final class GatewayConversion implements AutoCloseable {
   }
 
   /** Deletes what an uncommitted conversion has written. */
-  public void abortConversion() throws IOException {
+  public void abortConversion() throws IOException, InterruptedException {
     createConversion().abortConversion();
   }
 
@@ -162,6 +163,19 @@ public final class GatewayConversion implements AutoCloseable {
             .max(Comparator.comparingLong(Membership::version))
             .orElseThrow();
     return GatewayRecovery.readNewestMembership(config, keyring, transport, newest);
+  }
+
+  /** The locks miss a gateway whose bundle is a copy. A conversion may have the Raft port. */
+  private void checkGatewaysAreStopped() {
+    List<String> runningNames =
+        membership.gateways().stream()
+            .filter(gateway -> GatewayRecovery.isListening(gateway.host(), gateway.httpPort()))
+            .map(Membership.GatewayMember::name)
+            .toList();
+    if (!runningNames.isEmpty()) {
+      throw new ConfigException(
+          "gateways " + runningNames + " are running; stop all gateways before a conversion");
+    }
   }
 
   /** Writes no file, since releases before 0.4.0 could not read it. */

@@ -340,7 +340,7 @@ public final class GatewayRecovery {
   private static void checkGatewaysAreStopped(Membership membership) {
     List<String> running =
         membership.gateways().stream()
-            .filter(GatewayRecovery::isListening)
+            .filter(gateway -> isListening(gateway.host(), gateway.raftPort()))
             .map(GatewayMember::name)
             .toList();
     if (!running.isEmpty()) {
@@ -349,10 +349,9 @@ public final class GatewayRecovery {
     }
   }
 
-  private static boolean isListening(GatewayMember gateway) {
+  static boolean isListening(String host, int port) {
     try (var socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(gateway.host(), gateway.raftPort()), CONNECT_TIMEOUT_MILLIS);
+      socket.connect(new InetSocketAddress(host, port), CONNECT_TIMEOUT_MILLIS);
       return true;
     } catch (IOException e) {
       return false;

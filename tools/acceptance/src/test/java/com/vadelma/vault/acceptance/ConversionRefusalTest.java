@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
@@ -14,6 +16,7 @@ import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.gateway.GatewayConversion;
 import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.gateway.routing.ShardMap;
@@ -77,12 +80,27 @@ class ConversionRefusalTest {
             (id, body) -> {
               assertThat(client.getEtag(id)).contains(etags.path(id).asText());
               if (lostIds.contains(id)) {
-                assertThat(client.send(0, ApiRequest.forRecord("GET", id)).getText())
-                    .contains("page_unreadable");
+                assertThat(fetchProblem(client, id)).contains("page_unreadable");
                 client.put(id, body);
               }
               assertThat(client.get(id).orElseThrow().body()).isEqualTo(body);
             });
+  }
+
+  /** Skips the other refusals, such as those during a change of leader. */
+  private static String fetchProblem(VaultClient client, String id) {
+    long deadlineNanos = System.nanoTime() + InProcessCluster.TIMEOUT.toNanos();
+    String text = "";
+    while (!text.contains("page_unreadable") && System.nanoTime() - deadlineNanos < 0) {
+      try {
+        ApiResponse response = client.send(0, ApiRequest.forRecord("GET", id));
+        assertThat(response.getStatus()).isEqualTo(503);
+        text = response.getText();
+      } catch (VaultException e) {
+        text = e.toString();
+      }
+    }
+    return text;
   }
 
   /** With restored bundles and empty disks, only the providers show that clients have written. */
@@ -105,14 +123,18 @@ class ConversionRefusalTest {
       throws IOException {
     GatewayConfig config = GatewayConfig.load(cluster.getBundle("g0"));
     Keyring keyring = cluster.keyring;
-    // A node deletes nothing until two gateways have contacted it.
-    new GatewayConversion(cluster.listGatewayBundles(), new InProcessCluster.QuietListener())
-        .close();
+
     long owner = new PagedKeys(DAMAGED_SHARD, keyring).getOwner(1);
-    for (StorageMember node : MembershipFile.read(config.membershipFile()).listActiveNodes(1)) {
-      var delete = new Request.Delete(cluster.listLabels(node, owner));
-      assertThat(cluster.sendRequest(node, delete)).isInstanceOf(Response.Done.class);
-      assertThat(cluster.listLabels(node, owner)).isEmpty();
+    // A node deletes nothing until two gateways have contacted it, as a conversion's do.
+    try (var _ =
+        new GatewayConversion(cluster.listGatewayBundles(), new InProcessCluster.QuietListener())) {
+      for (StorageMember node : MembershipFile.read(config.membershipFile()).listActiveNodes(1)) {
+        var delete = new Request.Delete(cluster.listLabels(node, owner));
+        Polling.waitUntil(
+            InProcessCluster.TIMEOUT,
+            () -> cluster.sendRequest(node, delete) instanceof Response.Done);
+        assertThat(cluster.listLabels(node, owner)).isEmpty();
+      }
     }
     ShardMap map = ShardMapFile.read(cluster.getBundle("g0").resolve(ShardMapFile.FILE_NAME));
     var locator = new RecordLocator(keyring);

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.ShardSettings.Engine;
+import com.vadelma.vault.directory.Handover;
+import com.vadelma.vault.engine.backup.ShardRecovery;
 import java.io.IOException;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The conversion opens the data that each release has stored. */
 class ConvertedFixtureTest {
@@ -31,16 +36,22 @@ class ConvertedFixtureTest {
   }
 
   /** Without {@code UNPAUSED_NODE_NAME}, only a fallback batch holds the last delete. */
-  @ParameterizedTest
-  @ValueSource(strings = {"0.4.0"})
-  void backupAloneGivesEveryRecordAndDelete(String release) throws Exception {
-    try (var cluster = InProcessCluster.openFixture(release)) {
+  @Test
+  void backupAloneGivesEveryRecordDeleteAndHandover() throws Exception {
+    try (var cluster = InProcessCluster.openFixture("0.4.0")) {
       cluster.deleteGatewayDisks();
       cluster.stopProvider(StoredDataFixture.UNPAUSED_NODE_NAME);
       assertThatThrownBy(() -> cluster.convertCluster(InProcessCluster.OPTIONS))
           .hasMessageContainingAll("no majority", "--from-backup");
       cluster.convertCluster(InProcessCluster.FROM_BACKUP);
       cluster.startProvider(StoredDataFixture.UNPAUSED_NODE_NAME);
+      Membership membership =
+          MembershipFile.read(GatewayConfig.load(cluster.getBundle("g0")).membershipFile());
+      var parent =
+          ShardRecovery.recoverShard(0, cluster.keyring, membership, cluster.getTransport());
+      assertThat(parent.state().directory().getOwnership().listFinishedHandovers())
+          .extracting(Handover::child)
+          .containsExactly(1);
       checkCluster(cluster);
     }
   }

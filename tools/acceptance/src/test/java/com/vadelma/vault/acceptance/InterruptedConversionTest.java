@@ -12,22 +12,30 @@ import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.consensus.ConsensusConfig;
+import com.vadelma.vault.consensus.ratis.StoredLog;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.gateway.GatewayConversion;
 import com.vadelma.vault.migration.converter.ConversionListener.CommitStep;
 import com.vadelma.vault.migration.converter.ConversionListener.ShardStep;
+import com.vadelma.vault.migration.reader.PagedShard;
+import com.vadelma.vault.migration.reader.ReaderEnvironment;
+import com.vadelma.vault.migration.reader.RecordReader;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +44,7 @@ class InterruptedConversionTest {
   private static final String LONG_MEDIA_TYPE = "application/x-" + "a".repeat(200);
   private static final WriteOptions KEYED = WriteOptions.IF_ABSENT.withIdempotencyKey("key-1");
 
-  private final Map<String, StoredRecord> expectedRecords = new HashMap<>();
+  private final Map<String, StoredRecord> expectedRecords = new ConcurrentHashMap<>();
 
   /** Ends a conversion without any cleanup, since it has none. */
   private static final class Interruption extends RuntimeException {
@@ -61,7 +69,9 @@ class InterruptedConversionTest {
       String keyedEtag = client.put("keyed", new byte[5], KEYED).etag();
       client.delete("keyed");
       String token = issueCredential(client);
+      storeInterleavedRecords(client);
       cluster.stopGateways();
+      checkReaderWithoutBuffer(cluster);
       Path oldDisks = copyGatewayDisks(cluster, "old-disks");
 
       interruptAt(cluster, ShardStep.COMPARE_RECORDS);
@@ -107,6 +117,47 @@ class InterruptedConversionTest {
     String mediaType =
         Objects.requireNonNullElse(options.mediaType(), StoredRecord.DEFAULT_MEDIA_TYPE);
     expectedRecords.put(id, new StoredRecord(body, etag, mediaType));
+  }
+
+  /** Concurrent stores mix their fragments. */
+  private void storeInterleavedRecords(VaultClient client) {
+    IntStream.range(0, 12)
+        .parallel()
+        .forEach(
+            index ->
+                storeRecord(client, "mixed/" + index, 20_000 + index, WriteOptions.UNCONDITIONAL));
+  }
+
+  /** Each record that begins while another is incomplete must wait for a later scan. */
+  private void checkReaderWithoutBuffer(InProcessCluster cluster) throws Exception {
+    GatewayConfig config = GatewayConfig.load(cluster.getBundle("g0"));
+    var environment =
+        new ReaderEnvironment(
+            0,
+            config.shardSettings(),
+            cluster.keyring,
+            MembershipFile.read(config.membershipFile()),
+            cluster.getTransport());
+    StoredLog newest = null;
+    for (Path bundle : cluster.listGatewayBundles()) {
+      StoredLog log =
+          StoredLog.openLog(ConsensusConfig.getDirectory(GatewayConfig.load(bundle)), 0);
+      if (newest == null
+          || (log != null
+              && StoredLog.Summary.ORDER.compare(log.getSummary(), newest.getSummary()) > 0)) {
+        newest = log;
+      }
+    }
+    var ids = new ArrayList<String>();
+    int scanCount =
+        new RecordReader(environment, PagedShard.readShard(environment, newest, true), 1)
+            .readRecords(
+                (_, record) -> {
+                  ids.add(new String(record.id(), StandardCharsets.UTF_8));
+                  assertThat(record.body()).isEqualTo(expectedRecords.get(ids.getLast()).body());
+                });
+    System.out.println("SCANS " + scanCount);
+    assertThat(ids).containsExactlyInAnyOrderElementsOf(expectedRecords.keySet());
   }
 
   private void assertRecords(VaultClient client) {
@@ -200,7 +251,7 @@ class InterruptedConversionTest {
     ClientConfig config = ClientConfig.readClusterFile(cluster.nodes.getClusterFile());
     try (var reader = new VaultClient(config.setToken(token))) {
       assertThat(reader.get("json")).isPresent();
-      assertThat(reader.send(0, ApiRequest.forRecord("DELETE", "json")).getStatus()).isEqualTo(403);
+      assertThatThrownBy(() -> reader.delete("json")).hasMessageContaining("403");
     }
   }
 

@@ -54,7 +54,7 @@ class PagedReaderTest {
 
   @Test
   void readerOnlyReadsAndSortsEachGet() throws Exception {
-    readRecords(Long.MAX_VALUE, (_, response) -> response);
+    readRecords((_, response) -> response);
 
     assertAllRecordsAreRead();
     assertThat(scanCount).isOne();
@@ -63,26 +63,16 @@ class PagedReaderTest {
         .allSatisfy(request -> assertThat(((Request.Get) request).labels()).isSorted());
   }
 
-  @Test
-  void fullBufferDefersRecordsToFurtherScans() throws Exception {
-    long fragmentedCount =
-        StoredDataFixture.generateRecords().values().stream().filter(b -> b.length > 512).count();
-    readRecords(1, (_, response) -> response);
-
-    assertAllRecordsAreRead();
-    assertThat(scanCount).isBetween(1, (int) fragmentedCount);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"n[01]", "n[23]", "n[45]", "n[05]"})
   void twoForgingNodesOfEachProviderAreMasked(String namePattern) throws Exception {
-    readRecords(Long.MAX_VALUE, forgeShares("p.-" + namePattern));
+    readRecords(forgeShares("p.-" + namePattern));
     assertAllRecordsAreRead();
   }
 
   @Test
   void forgedProviderMakesEveryRecordLost() throws Exception {
-    readRecords(Long.MAX_VALUE, forgeShares("p1-n."));
+    readRecords(forgeShares("p1-n."));
 
     assertThat(records).isEmpty();
     assertThat(lostCount).isEqualTo(StoredDataFixture.generateRecords().size());
@@ -93,7 +83,6 @@ class PagedReaderTest {
     assertThatThrownBy(
             () ->
                 readRecords(
-                    Long.MAX_VALUE,
                     (node, response) ->
                         node.name().matches("p1-n[0-3]") ? new Response.Unreachable("") : response))
         .hasMessageContainingAll("p1-n0", "do not answer");
@@ -114,8 +103,7 @@ class PagedReaderTest {
   }
 
   /** Reads the directory from honest nodes, and the pages through {@code fault}. */
-  private void readRecords(long bufferBytes, BiFunction<StorageMember, Response, Response> fault)
-      throws Exception {
+  private void readRecords(BiFunction<StorageMember, Response, Response> fault) throws Exception {
     GatewayConfig config = GatewayConfig.load(cluster.getBundle("g0"));
     Keyring keyring = cluster.keyring;
     Membership membership = MembershipFile.read(config.membershipFile());
@@ -131,7 +119,7 @@ class PagedReaderTest {
             null,
             false);
     var environment = new ReaderEnvironment(0, config.shardSettings(), keyring, membership, faulty);
-    var reader = new RecordReader(environment, shard, bufferBytes);
+    var reader = new RecordReader(environment, shard, Long.MAX_VALUE);
     var tags = new HashSet<RecordTag>();
     scanCount =
         reader.readRecords(

@@ -14,6 +14,7 @@ import com.vadelma.vault.shard.api.ShardStatus.ExtentRange;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,7 @@ class ObliviousErasureTest {
   @TempDir private Path directory;
   private final Keyring keyring = Keyring.generate(new SecureRandom());
   private final ArrayLabels labels = new ArrayLabels(keyring, 0, NODE.provider());
+  private List<Response.ExtentSummary> pagedExtents = List.of();
 
   /** The last use was at counter 100, and all plans below 120 are released. */
   @ParameterizedTest
@@ -40,6 +42,12 @@ class ObliviousErasureTest {
   void erasureIsConfirmedOnlyWithoutAnOlderSegmentOfTheBackup(long position, boolean isConfirmed) {
     assertThat(isConfirmedWith(position, ArrayLabels.packIndex(1, ArrayLabels.BACKUP_INDEX)))
         .isEqualTo(isConfirmed);
+  }
+
+  @Test
+  void erasureIsNotConfirmedWhileAnExtentFromBeforeAConversionRemains() {
+    pagedExtents = List.of(new Response.ExtentSummary(new Label(1, 2), 1, 0));
+    assertThat(isConfirmedWith(7, ArrayLabels.packIndex(120, ArrayLabels.EXTENT_INDEX))).isFalse();
   }
 
   private boolean isConfirmedWith(long... words) {
@@ -63,7 +71,7 @@ class ObliviousErasureTest {
     var state = new Response.NodeState(1, false);
     return request instanceof Request.ListExtents list
         ? new Response.Extents(
-            state, list.owner() == labels.getOwner() ? List.of(extent) : List.of())
+            state, list.owner() == labels.getOwner() ? List.of(extent) : pagedExtents)
         : new Response.Labels(state, List.of());
   }
 }

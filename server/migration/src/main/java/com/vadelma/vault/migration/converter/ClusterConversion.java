@@ -6,6 +6,7 @@ import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.migration.converter.ConversionListener.ShardStep;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * commits the others, and otherwise it converts all shards again.
  */
 public final class ClusterConversion {
+  /** A node that has just started refuses deletions until two gateways have probed it. */
+  private static final int MAX_DELETION_ATTEMPTS = 5;
+
+  private static final Duration DELETION_RETRY_DELAY = Duration.ofSeconds(5);
+
   private final ConversionCluster cluster;
   private final List<GatewayFiles> gateways;
   private final ReportExchange exchange;
@@ -68,7 +74,7 @@ public final class ClusterConversion {
   }
 
   /** Deletes all that uncommitted attempts have written, which no erasure would reach. */
-  public void abortConversion() throws IOException {
+  public void abortConversion() throws IOException, InterruptedException {
     List<GatewayReport> localReports = createReports("abort");
     if (findCommittedPlan(exchangeReports(localReports)) != null) {
       throw new IOException(
@@ -90,13 +96,17 @@ public final class ClusterConversion {
     }
   }
 
-  private void deleteNewExtents(int shard) throws IOException {
+  private void deleteNewExtents(int shard) throws IOException, InterruptedException {
     for (StorageMember node : cluster.membership().nodes()) {
       long owner = new ArrayLabels(cluster.keyring(), shard, node.provider()).getOwner();
-      if (!OwnerExtents.deleteExtents(cluster.transport(), node, owner).join()) {
-        throw new IOException(
-            "node %s has not deleted the new extents; start it, and repeat the command"
-                .formatted(node.name()));
+      int failureCount = 0;
+      while (!OwnerExtents.deleteExtents(cluster.transport(), node, owner).join()) {
+        if (++failureCount == MAX_DELETION_ATTEMPTS) {
+          throw new IOException(
+              "node %s has not deleted the new extents; start it, and repeat the command"
+                  .formatted(node.name()));
+        }
+        Thread.sleep(DELETION_RETRY_DELAY);
       }
     }
   }

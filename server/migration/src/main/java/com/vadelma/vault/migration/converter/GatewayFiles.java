@@ -54,8 +54,8 @@ public final class GatewayFiles implements AutoCloseable {
   }
 
   /** Returns whether a conversion has begun at the gateway, and has not ended. */
-  public static boolean hasUnfinishedAttempt(GatewayConfig config) {
-    return Files.exists(config.dataDirectory().resolve(DataDirectory.CONVERSION_DIRECTORY));
+  public static boolean hasUnfinishedAttempt(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(DataDirectory.CONVERSION_DIRECTORY));
   }
 
   public GatewayConfig getConfig() {
@@ -63,8 +63,8 @@ public final class GatewayFiles implements AutoCloseable {
   }
 
   /** Returns whether the gateway has begun to commit a conversion. */
-  public static boolean hasPlan(GatewayConfig config) {
-    return Files.exists(config.dataDirectory().resolve(PLAN_FILE));
+  public static boolean hasPlan(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(PLAN_FILE));
   }
 
   private boolean isCommitted() {
