@@ -11,6 +11,7 @@ import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.engine.backup.ShardRecovery;
 import java.io.IOException;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,9 +19,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The conversion opens the data that each release has stored. */
 class ConvertedFixtureTest {
+  /**
+   * {@link PagedReaderTest} and {@link ConversionRefusalTest} open these. To save CPU time, this
+   * class converts them only with the environment variable {@code VADELMA_ALL_FIXTURES}.
+   */
+  private static final Set<String> OPTIONAL_RELEASES = Set.of("0.2.0", "0.3.0");
+
   static Stream<String> listReleases() throws IOException {
+    boolean includesAll = System.getenv("VADELMA_ALL_FIXTURES") != null;
     return StoredDataTest.listArchives()
         .map(archive -> archive.getFileName().toString().replace(".tar.xz", ""))
+        .filter(release -> includesAll || !OPTIONAL_RELEASES.contains(release))
         .sorted();
   }
 

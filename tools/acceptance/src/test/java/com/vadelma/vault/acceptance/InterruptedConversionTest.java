@@ -149,14 +149,13 @@ class InterruptedConversionTest {
       }
     }
     var ids = new ArrayList<String>();
-    int scanCount =
-        new RecordReader(environment, PagedShard.readShard(environment, newest, true), 1)
-            .readRecords(
-                (_, record) -> {
-                  ids.add(new String(record.id(), StandardCharsets.UTF_8));
-                  assertThat(record.body()).isEqualTo(expectedRecords.get(ids.getLast()).body());
-                });
-    System.out.println("SCANS " + scanCount);
+
+    new RecordReader(environment, PagedShard.readShard(environment, newest, true), 1)
+        .readRecords(
+            (_, record) -> {
+              ids.add(new String(record.id(), StandardCharsets.UTF_8));
+              assertThat(record.body()).isEqualTo(expectedRecords.get(ids.getLast()).body());
+            });
     assertThat(ids).containsExactlyInAnyOrderElementsOf(expectedRecords.keySet());
   }
 
