@@ -58,7 +58,7 @@ On a full shard that loss has up to 25 million slots, and gives each of 9.7 mill
 | References | 16 bytes each, in immutable pages of 64 blocks: 155 MB | The tree of records took about 1.5 GB, and each checkpoint copied it on the shard thread. |
 | A job's bad sources in `Finish` | A bitmap as long as the output, present if any input slot was bad | A list: 1.5 MB for one level 2 job |
 | The padding of `Finish` | The bound that also sizes arrays, for two references per step of the window. A log cell counts as 64 slots. | The damaged slots plus 64 showed when one job evicted more small records of a bad cell. To derive the references in the directory fails: a job, a round and a refill can get different results for one slot. |
-| New pads | A pad array with a missing slot gets an extra job at once, and no closing job is planned before that. | To go on binding loses acknowledged stores for a whole pad cycle, 30 minutes on a full shard. To draw another bucket lets a provider confine new blocks to the partitions that it spares, and then recognize their fetches. |
+| New pads | A pad array with a missing slot gets an extra job at once, and no closing job is planned before that. If listings show it to be lost, one random slot counts as missing. | To go on binding loses acknowledged stores for a whole pad cycle, 30 minutes on a full shard. To draw another bucket lets a provider confine new blocks to the partitions that it spares, and then recognize their fetches. |
 | Corrections in memory | At most 16,384, or N/64 | All: 10 GB. Only those of real slots: the pace of the retries would show how many are real. |
 | Retries | A random range of 1,024 positions in each of 64 random extents, continued while slots return | A range of ranks: the low ones are live. A cursor: each new leader would start it again. |
 | Abandoned slots | A block that lacks one keeps a single reference through all steps. | To carry it in `Finish` needs padding for ever. |
@@ -69,6 +69,6 @@ batches. On a full shard that is 64 batches or more, of 8 minutes each at 13,125
 
 ## What remains
 
-- A store whose block is evicted between a pad provider's loss and the first round that meets it is lost with the older records. The nodes' listings could close that gap.
+- If a pad provider lists what it no longer serves, a store whose block is evicted before a round meets the loss is lost with the older records.
 - `Finish` exceeds its padding if its evicted blocks lack more than two slots on average, which takes repeated losses.
 - A client that reacts to `page_unreadable` changes the volumes. The exact test's client does not.

@@ -32,6 +32,23 @@ seeded pads in two thirds of the seeds, keep that down.
 The first runs exhausted 8 GB of heap with four seeds. The disk kept two copies of each file, each timeout in the event
 queue kept its put's bytes, and every node had a disk image. Now the disk keeps one copy and an undo list.
 
+### A cheaper seed
+
+The host was 2.3 times slower than usual during these runs, and other tests shared the cores.
+
+| State | Seeds | CPU-seconds per seed | GB put per seed |
+| --- | --- | --- | --- |
+| With backup and refresh; the whole process, with a profiler and a young generation of 128 MB | 8 | 46 | 2.7 |
+| After the changes below, and with more faults; the seeds' threads only | 40 | 12 | 1.5 |
+
+The two rows count differently, and the gain of each change was not measured alone. The thread of a large seed took 8 to 37 s, and that of a small one 4 to 25.
+
+- The disk summed its files' sizes at each write, which was 8.5% of the samples. It now keeps the sum.
+- It copied the old bytes of each write into a new array, which was 28% of the allocation. It now reuses one buffer.
+- A quarter of the seeds exceed the cache, instead of half.
+
+What remains follows the bytes put: AES has about 20%, the nodes' write path 20% and their reads 8%. A small shard's arrays are mostly margin, so even 8 records put 575 MB.
+
 ## Findings
 
 | Finding | Cause |
@@ -44,5 +61,5 @@ queue kept its put's bytes, and every node had a disk image. Now the disk keeps 
 
 ## Not covered
 
-Gateways that all start from old disks, the retirement of keys, splits and PostgreSQL servers are absent. The checkers of recovery, repair and erasure have no
+Gateways that all start from old disks and PostgreSQL servers are absent. The checkers of recovery, repair and erasure have no
 control on this engine, and the copy of a successor is checked only through the answers after a takeover.

@@ -9,6 +9,7 @@ import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Permutations;
 import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.engine.damage.DamageTracker;
+import com.vadelma.vault.engine.damage.LostArrayMonitor;
 import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.engine.failover.CopyMark;
 import com.vadelma.vault.engine.failover.Refill;
@@ -38,6 +39,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
   private final BlockCache cache;
   private final Permutations permutations;
   private final DamageTracker damage;
+  private final LostArrayMonitor lostArrays;
   private final JobScheduler jobs;
   private final WriteAheadLog log;
   private final Rounds rounds;
@@ -62,6 +64,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     cache = replicator.getCache();
     permutations = new Permutations(context);
     damage = new DamageTracker(context, proposer, storage.getArrays(), cache);
+    lostArrays = new LostArrayMonitor(context, storage, damage);
     jobs = new JobScheduler(context, proposer, storage, jobRunner, damage, this);
     log =
         new WriteAheadLog(
@@ -101,6 +104,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     if (clock.isInUse() || !hasPreparedLog) {
       hasPreparedLog |= log.prepareExtents();
     }
+    lostArrays.markLostArrays();
     log.proposeBatches();
     jobs.pollJobs();
     clock.poll();

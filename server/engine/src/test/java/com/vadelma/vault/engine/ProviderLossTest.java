@@ -10,6 +10,7 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.state.DamageView;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.storage.memory.MemoryNode;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A provider loses all its data. Provider 0 has the closing shares, and the others have pads. */
 class ProviderLossTest {
-  /** Exceeds the cache, so that the overwrites need jobs. */
+  /** Fills the cache, so that the overwrites need jobs. */
   private static final int RECORD_COUNT = 2000;
 
   private static final Outcome UNREADABLE =
@@ -60,6 +61,14 @@ class ProviderLossTest {
     }
   }
 
+  /** Moves the window past all blocks, and starts a cold leader. */
+  private void flushCache() {
+    runRoundsUntil(() -> fixture.shard.getDirectory().getDirtyBlockCount() == 0);
+    long stepCount = fixture.shard.getDirectory().getStepCount();
+    runRoundsUntil(() -> fixture.shard.getDirectory().getWindowStart() >= stepCount);
+    fixture.restartFromCheckpoint();
+  }
+
   /** Fetches all records, checks those that are served, and returns the ids of the others. */
   private List<Integer> listUnreadableIds() {
     List<Integer> ids = List.copyOf(fixture.expectedBodies.keySet());
@@ -90,20 +99,48 @@ class ProviderLossTest {
     assertThat(fixture.getStatus().quarantinedPages()).isZero();
     runRoundsUntil(() -> fixture.getStatus().leader().repairBacklogExtents() == 0);
 
-    fixture.restartFromCheckpoint();
+    flushCache();
     fixture.checkAllRecords();
     assertThat(getDamage().countKeptExtents()).as("extents that await an operator").isPositive();
   }
 
-  /** Without their replacement, the lost pad arrays would take most of these records with them. */
+  @Test
+  void listingsMarkEveryLostPadArrayBeforeTheNextStoreIsProposed() {
+    fixture.storeRecords(0, 10, 1);
+    fixture.scheduler.advanceTime(Duration.ofSeconds(12));
+    var unmarkedCounters = new HashSet<Long>();
+    getDamage().listBindableArrays().stream()
+        .filter(array -> array.provider() == 1)
+        .forEach(array -> unmarkedCounters.add(array.name().counter()));
+    assertThat(unmarkedCounters).hasSizeGreaterThan(1);
+    listNodes(1).forEach(node -> node.restart(false));
+    // No round can meet the loss.
+    listNodes(1).forEach(node -> node.setRejectedRequests(Request.GetSlots.class::isInstance));
+    fixture.proposalListener =
+        command -> {
+          if (command instanceof Command.SetDamage damage) {
+            unmarkedCounters.remove(damage.counter());
+          } else if (command instanceof Command.AppendLog) {
+            assertThat(unmarkedCounters).isEmpty();
+          }
+        };
+
+    fixture.storeRecords(10, 1, 2);
+  }
+
+  /** Without their replacement, the lost pad arrays would take many of these records with them. */
   @Test
   void recordsThatAreStoredAfterTheLossAreSafe() {
-    loadShardAndWipeProvider(1);
+    fixture.storeRecords(0, 10, 1);
+    // The listings stay complete, so rounds must meet the loss.
+    listNodes(1).forEach(node -> node.setMissingItems(Set.copyOf(node.listItems())::contains));
+    fixture.restartFromCheckpoint();
+    runRoundsUntil(() -> getDamage().countKeptExtents() > 0);
     fixture.expectedBodies.clear();
 
     fixture.storeRecords(RECORD_COUNT, RECORD_COUNT, 2);
 
-    fixture.restartFromCheckpoint();
+    flushCache();
     fixture.checkAllRecords();
   }
 

@@ -265,6 +265,15 @@ public final class ShardStorage {
     return inventory.countDegradedExtents();
   }
 
+  /** Returns how many listings have lacked a piece. Only such a one can change {@link #isLost}. */
+  public long getIncompleteListingCount() {
+    return inventory.getIncompleteListingCount();
+  }
+
+  public boolean isLost(StoredArray array) {
+    return inventory.isLost(array);
+  }
+
   public RepairSelector createRepairSelector() {
     return new RepairSelector(table, health, host);
   }

@@ -94,7 +94,7 @@ public enum Invariant {
   /** No put names an extent before the command that assigns the name has committed. */
   NAME_COMMITS_BEFORE_PUT,
 
-  /** No get selects a slot before a round or job that reads it has committed. */
+  /** No get selects a slot before a round, job or mark of damage that reads it has committed. */
   SLOT_READ_FOLLOWS_COMMIT,
 
   /** No two steps select the same slot of an array. */

@@ -21,8 +21,15 @@ public final class MemoryDisk implements Disk {
   private static final int BLOCK_BYTES = 4096;
   private static final int BLOCKS_PER_UNCACHED_BLOCK = 4;
 
+  private static final byte[] NO_BYTES = {};
+
   private final TreeMap<Long, MemoryFile> files = new TreeMap<>();
+
+  /** Most writes are synced before the next, so one buffer serves them all. */
+  private byte[] spareUndoBuffer = NO_BYTES;
+
   private long capacityBytes = Long.MAX_VALUE;
+  private long usedBytes;
   private long writtenBytes;
   private long readBytes;
   private long readCount;
@@ -54,7 +61,7 @@ public final class MemoryDisk implements Disk {
   }
 
   public long getUsedBytes() {
-    return files.values().stream().mapToLong(file -> file.size).sum();
+    return usedBytes;
   }
 
   /** Returns the sum of all writes. */
@@ -110,7 +117,7 @@ public final class MemoryDisk implements Disk {
           target.cached = file.getDurableBytes();
           target.isShared = true;
           file.isShared = true;
-          target.size = file.durableSize;
+          target.setSize(file.durableSize);
           target.durableSize = file.durableSize;
           copy.files.put(number, target);
         });
@@ -138,7 +145,11 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public void deleteFile(long number) {
-    files.remove(number);
+    MemoryFile file = files.remove(number);
+    if (file != null) {
+      usedBytes -= file.size;
+      file.isDeleted = true;
+    }
   }
 
   @Override
@@ -146,8 +157,19 @@ public final class MemoryDisk implements Disk {
     return Math.max(0, capacityBytes - getUsedBytes());
   }
 
-  /** The bytes that a write has replaced at {@code start}. */
-  private record Overwrite(int start, byte[] oldBytes) {}
+  private byte[] takeUndoBuffer(int length) {
+    byte[] buffer = spareUndoBuffer;
+    if (buffer.length < length) {
+      return new byte[length];
+    }
+    spareUndoBuffer = NO_BYTES;
+    return buffer;
+  }
+
+  /**
+   * The bytes that a write has replaced at {@code start}, which are a prefix of {@code oldBytes}.
+   */
+  private record Overwrite(int start, int length, byte[] oldBytes) {}
 
   private final class MemoryFile implements File {
     private final BitSet dirtySectors = new BitSet();
@@ -161,6 +183,12 @@ public final class MemoryDisk implements Disk {
     private int size;
     private int durableSize;
     private boolean failsWrites;
+    private boolean isDeleted;
+
+    private void setSize(int newSize) {
+      usedBytes += isDeleted ? 0 : newSize - size;
+      size = newSize;
+    }
 
     @Override
     public long getSize() {
@@ -211,10 +239,12 @@ public final class MemoryDisk implements Disk {
         isShared = false;
       }
       copyIfShared();
-      unsyncedOverwrites.add(new Overwrite(start, Arrays.copyOfRange(cached, start, end)));
+      byte[] oldBytes = takeUndoBuffer(end - start);
+      System.arraycopy(cached, start, oldBytes, 0, end - start);
+      unsyncedOverwrites.add(new Overwrite(start, end - start, oldBytes));
       buffer.get(cached, start, end - start);
       dirtySectors.set(start / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
-      size = Math.max(size, end);
+      setSize(Math.max(size, end));
       writtenBytes += end - start;
     }
 
@@ -225,6 +255,11 @@ public final class MemoryDisk implements Disk {
       }
       durableSize = Math.max(durableSize, Math.min(size, dirtySectors.length() * SECTOR_BYTES));
       dirtySectors.clear();
+      for (Overwrite overwrite : unsyncedOverwrites) {
+        if (overwrite.oldBytes.length > spareUndoBuffer.length) {
+          spareUndoBuffer = overwrite.oldBytes;
+        }
+      }
       unsyncedOverwrites.clear();
     }
 
@@ -235,8 +270,7 @@ public final class MemoryDisk implements Disk {
     private byte[] getDurableBytes() {
       byte[] durable = unsyncedOverwrites.isEmpty() ? cached : cached.clone();
       for (Overwrite overwrite : unsyncedOverwrites.reversed()) {
-        System.arraycopy(
-            overwrite.oldBytes, 0, durable, overwrite.start, overwrite.oldBytes.length);
+        System.arraycopy(overwrite.oldBytes, 0, durable, overwrite.start, overwrite.length);
       }
       return durable;
     }
@@ -259,7 +293,7 @@ public final class MemoryDisk implements Disk {
       dirtySectors.clear();
       unsyncedOverwrites.clear();
       cached = durable;
-      size = durableSize;
+      setSize(durableSize);
     }
 
     /** The changed byte is durable at once. */
@@ -268,7 +302,7 @@ public final class MemoryDisk implements Disk {
       cached[position] ^= (byte) (1 << bit);
       for (Overwrite overwrite : unsyncedOverwrites) {
         int offset = position - overwrite.start;
-        if (offset >= 0 && offset < overwrite.oldBytes.length) {
+        if (offset >= 0 && offset < overwrite.length) {
           overwrite.oldBytes[offset] = cached[position];
         }
       }

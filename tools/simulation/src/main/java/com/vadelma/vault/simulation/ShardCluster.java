@@ -139,7 +139,7 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
   }
 
   /** Adds an empty node on a new machine, unless the checkers' bit masks of node ids are full. */
-  void addStorageNode(int provider) {
+  public void addStorageNode(int provider) {
     addStorageNode(provider, "operator" + provider);
   }
 
@@ -165,6 +165,10 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
     keyring = keyring.addGeneration(secureRandom);
   }
 
+  public void retireOldKeys() {
+    keyring = keyring.retireGenerationsBefore(keyring.getCurrentGeneration());
+  }
+
   public Membership getMembership() {
     return membership;
   }
@@ -175,7 +179,7 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
   }
 
   /** Makes exactly the nodes that meet {@code isDraining} drain. */
-  void drainNodes(Predicate<StorageMember> isDraining) {
+  public void drainNodes(Predicate<StorageMember> isDraining) {
     updateMembers(node -> copyMember(node, node.machine(), isDraining.test(node)));
   }
 
@@ -191,7 +195,7 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
         .toList();
   }
 
-  List<SimulatedNode> listAllNodes() {
+  public List<SimulatedNode> listAllNodes() {
     List<SimulatedNode> nodes = new ArrayList<>(gateways);
     nodes.addAll(storageNodes);
     return nodes;

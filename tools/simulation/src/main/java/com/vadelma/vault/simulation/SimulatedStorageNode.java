@@ -46,6 +46,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
   private boolean failsReads;
   private boolean rejectsWrites;
   private long putBytes;
+  private int foreignShareCount;
   private boolean forgesShares;
   private boolean forgesToPeers;
   private @Nullable Label withheldLabel;
@@ -180,6 +181,20 @@ public final class SimulatedStorageNode implements SimulatedNode {
     return getImmediateReply(new Request.Probe()).state().usedBytes();
   }
 
+  /** Stores shares that no shard of the simulation owns. */
+  public void addForeignShares(int mebibytes) {
+    for (int count = 0; count < mebibytes * 16; count++) {
+      var put =
+          new Request.Put(
+              -1,
+              new Label(-1, -1),
+              List.of(new Label(-1, foreignShareCount++)),
+              new byte[64 << 10],
+              Request.Put.Stream.DATA);
+      handleRequest(put, false, _ -> {});
+    }
+  }
+
   /** Returns the share bytes of all puts that have arrived. */
   public long getPutBytes() {
     return putBytes;
@@ -195,7 +210,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
   }
 
   /** Sets the settings of the next start. */
-  void setSettings(StorageSettings settings) {
+  public void setSettings(StorageSettings settings) {
     this.settings = settings;
   }
 
@@ -248,7 +263,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
     return reply instanceof Response.Shares shares ? shares.shares().getFirst() : null;
   }
 
-  boolean isLowOnSpace() {
+  public boolean isLowOnSpace() {
     return getImmediateReply(new Request.Probe()).state().lowSpace();
   }
 

@@ -1,8 +1,12 @@
 package com.vadelma.vault.simulation;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.vadelma.vault.history.History;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.simulation.oblivious.ObliviousSimulation;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,6 +16,8 @@ import java.util.stream.LongStream;
 /** Runs a range of seeds on all cores. With one seed, it also prints the faults of the run. */
 public final class SimulationMain {
   private static final int PROGRESS_SEEDS = 100;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private SimulationMain() {}
 
@@ -33,7 +39,13 @@ public final class SimulationMain {
         .parallel()
         .forEach(
             seed -> {
+              long startCpuNanos = THREADS.getCurrentThreadCpuTime();
               SeedReport report = runSeed.apply(seed);
+              totals.merge(
+                  "CPU ms",
+                  NANOSECONDS.toMillis(THREADS.getCurrentThreadCpuTime() - startCpuNanos),
+                  Long::sum);
+
               if (seedCount == 1) {
                 printDetails(report);
               }

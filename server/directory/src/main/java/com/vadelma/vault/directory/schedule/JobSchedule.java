@@ -81,15 +81,23 @@ public final class JobSchedule {
     return schedules.getFirst().listPartitions().size();
   }
 
+  /** Returns the finished arrays that are the newest of their pad partitions. */
+  public List<SlotArray> listBindableArrays() {
+    return !isCreated
+        ? List.of()
+        : schedules.stream()
+            .skip(1)
+            .flatMap(schedule -> schedule.listPartitions().stream())
+            .map(partition -> arrays.getArray(partition.newestHandle))
+            .filter(SlotArray::isFinished)
+            .toList();
+  }
+
   /** Has the array with {@code counter} replaced at once, if new pads would be bound in it. */
-  public void markDamagedArray(int provider, long counter) {
-    if (provider == format.closingProvider() || !isCreated) {
-      return;
-    }
-    for (Partition partition : schedules.get(format.getShareIndex(provider)).listPartitions()) {
-      SlotArray array = arrays.getArray(partition.newestHandle);
-      if (array.isFinished() && array.getStoredArray().name().counter() == counter) {
-        damagedPadHandles.set(partition.newestHandle);
+  public void markDamagedArray(long counter) {
+    for (SlotArray array : listBindableArrays()) {
+      if (array.getStoredArray().name().counter() == counter) {
+        damagedPadHandles.set(array.getHandle());
       }
     }
   }

@@ -46,7 +46,7 @@ final class DamageApplier {
       if (tables.damage.countKeptExtents() >= getMaxKeptExtentCount(tables)) {
         return false;
       }
-      tables.jobs.markDamagedArray(provider, counter);
+      tables.jobs.markDamagedArray(counter);
     }
     tables.damage.addMissingSlots(
         counter, provider, tables.arrays.findStoredArray(counter) == null, ranks);

@@ -1,10 +1,12 @@
 package com.vadelma.vault.directory.state;
 
+import com.vadelma.vault.directory.blocks.SlotArray;
 import com.vadelma.vault.directory.damage.DamagedExtent;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.RankReference;
 import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.damage.SlotState;
+import com.vadelma.vault.directory.extents.StoredArray;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,11 @@ public final class DamageView {
   /** Visits every damaged extent. */
   public int countKeptExtents() {
     return tables.damage.countKeptExtents();
+  }
+
+  /** Returns the finished pad arrays in which the next evictions can bind pads. */
+  public List<StoredArray> listBindableArrays() {
+    return tables.jobs.listBindableArrays().stream().map(SlotArray::getStoredArray).toList();
   }
 
   public int getMaxKeptExtentCount() {

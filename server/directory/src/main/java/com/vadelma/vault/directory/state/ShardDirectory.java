@@ -442,6 +442,12 @@ public final class ShardDirectory {
     return tables.log.getOldestDirtyAgeCells();
   }
 
+  /** Returns the cells from the log's end back to the offset that the window's start retains. */
+  public long getRetainedLogCells() {
+    long startOffset = tables.window.getRetainedOffset(tables.log.getMinRetainedOffset());
+    return (getLogEndOffset() - startOffset) / StoredArray.SHARE_BYTES;
+  }
+
   /** Returns the age above which a dirty block delays the log's release, which would show. */
   public long getMaxLogAgeCells() {
     return tables.sizes.getMaxLogAgeCells();

@@ -34,6 +34,13 @@ public final class WriteAheadLog {
   private static final int MAX_BATCH_BYTES = LogExtent.MAX_BATCH_CELLS * SHARE_BYTES;
   private static final int MAX_SENT_BATCHES = 8;
 
+  /**
+   * The limit of the retained log, in multiples of its age limit. Only the window's advance
+   * releases it, and overwrites of dirty blocks need no step, so they could otherwise fill the
+   * providers.
+   */
+  private static final int MAX_RETAINED_AGES = 8;
+
   private final LeaderContext context;
   private final Barrier barrier;
   private final Proposer proposer;
@@ -91,6 +98,14 @@ public final class WriteAheadLog {
   /** Returns whether stores wait for the write-back of the oldest dirty blocks. */
   public boolean isLogFull() {
     return hasWaitingWrites() && computeLogBytes() < writes.getNeededBytes();
+  }
+
+  /**
+   * Returns whether the window must advance, so that stores will not wait for the log's release.
+   */
+  public boolean isRetainedLogLong() {
+    return context.directory.getRetainedLogCells()
+        > MAX_RETAINED_AGES / 2 * context.directory.getMaxLogAgeCells();
   }
 
   /** Returns whether stores wait for pinned blocks to leave the window. */
@@ -170,9 +185,11 @@ public final class WriteAheadLog {
 
   /** Returns the bytes that can be appended before a dirty block would leave the retained log. */
   private long computeLogBytes() {
+    long maxAgeCells = context.directory.getMaxLogAgeCells();
     long logCells =
-        context.directory.getMaxLogAgeCells()
-            - context.directory.getOldestDirtyAgeCells()
+        Math.min(
+                maxAgeCells - context.directory.getOldestDirtyAgeCells(),
+                MAX_RETAINED_AGES * maxAgeCells - context.directory.getRetainedLogCells())
             - unappliedCells;
     // Padding adds up to a quarter.
     return (logCells - SizeLadder.MIN_SIZE) * SHARE_BYTES * 4 / 5;

@@ -96,8 +96,9 @@ public final class Rounds {
     if (log.isLogFull() || directory.hasDirtyBlockBeforeRefresh()) {
       excess = Math.max(excess, Math.min(UNBLOCKING_STEPS, dirtyCount + SizeLadder.MIN_SIZE - 1));
     }
-    // Only a finished job frees memory. While one runs, more steps would only slow it down.
-    if (isMemoryFull() && !jobs.hasUnfinishedJobs()) {
+    // Only a finished job frees memory or the log. While one runs, more steps would only slow it
+    // down.
+    if ((isMemoryFull() || log.isRetainedLogLong()) && !jobs.hasUnfinishedJobs()) {
       excess = Math.max(excess, UNBLOCKING_STEPS);
     }
     return roundDown(Math.clamp(excess, 0, Command.Round.MAX_STEPS));

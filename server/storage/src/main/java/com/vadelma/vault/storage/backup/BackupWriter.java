@@ -12,6 +12,7 @@ import com.vadelma.vault.storage.nodes.StorageNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -46,6 +47,10 @@ public final class BackupWriter implements DirectoryBackup, BackupInspector {
   private final BackupLog log;
   private final InheritedBackup inherited;
   private final FullBackups fullBackups;
+
+  /** Each node's last listing before this leader's first full backup, which supersedes it. */
+  private final Map<StorageNode, List<BackupName>> earlyListings = new LinkedHashMap<>();
+
   private final ArrayDeque<WaitingDelete> waitingDeletes = new ArrayDeque<>();
 
   private boolean isStarted;
@@ -145,7 +150,15 @@ public final class BackupWriter implements DirectoryBackup, BackupInspector {
   private void confirmFullBackup(BackupExtent fullBackup, Runnable onApplied) {
     namedFullBackup = fullBackup;
     proposedConfirmation = createConfirmation();
-    context.host.proposeConfirmation(proposedConfirmation, onApplied);
+    context.host.proposeConfirmation(
+        proposedConfirmation,
+        () -> {
+          onApplied.run();
+          // Leaders that change before their second listings would otherwise never delete a backup.
+          var listings = new LinkedHashMap<>(earlyListings);
+          earlyListings.clear();
+          listings.forEach(this::collectGarbage);
+        });
   }
 
   private Confirmation createConfirmation() {
@@ -275,6 +288,9 @@ public final class BackupWriter implements DirectoryBackup, BackupInspector {
     }
     Consumer<Verdict> onChecked =
         verdict -> {
+          if (verdict == Verdict.CONSISTENT && fullBackups.getConfirmed() == null) {
+            earlyListings.put(node, new ArrayList<>(itemCounts.keySet()));
+          }
           if (verdict == Verdict.CONSISTENT && isStarted) {
             collectGarbage(node, new ArrayList<>(itemCounts.keySet()));
           }
@@ -285,6 +301,7 @@ public final class BackupWriter implements DirectoryBackup, BackupInspector {
 
   /** A later leader's extents look like garbage too. The barrier shows that none existed. */
   private void collectGarbage(StorageNode node, List<BackupName> names) {
+
     names.removeIf(name -> !fullBackups.isGarbage(name));
     if (!names.isEmpty()) {
       context.host.awaitBarrier(() -> deleteGarbage(node, names));

@@ -9,6 +9,7 @@ import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.RetainedLog;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.storage.arrays.ExtentKeys;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.Placement;
@@ -67,6 +68,7 @@ public final class Inventory {
   private List<RetainedLog> recentLogs = List.of();
   private List<RetainedLog> settledLogs = List.of();
 
+  private long incompleteListingCount;
   private boolean isStarted;
   private boolean hasCoveredProviders;
   private boolean hasFoundUnknownExtent;
@@ -171,6 +173,7 @@ public final class Inventory {
       handleNewerExtent(node);
     } else if (outcome instanceof ListingCheck.Consistent listing) {
       node.setLackedArrays(listing.lackedCounters());
+      incompleteListingCount += listing.lackedCounters().isEmpty() ? 0 : 1;
       table.markVerified(node, listing.incarnation());
       collectOrphans(node, listing.orphans());
     }
@@ -257,6 +260,21 @@ public final class Inventory {
     var counts = new Int2IntOpenHashMap();
     forEachLayout((_, layout) -> layout.nodeIds().forEach(nodeId -> counts.addTo(nodeId, 1)));
     table.getNodes().forEach(node -> node.setExtentCount(counts.get(node.getId())));
+  }
+
+  public long getIncompleteListingCount() {
+    return incompleteListingCount;
+  }
+
+  /** Returns whether the latest listings leave {@code array} too few complete columns. */
+  public boolean isLost(StoredArray array) {
+    Layout layout = array.layout();
+    long lackingCount =
+        IntStream.range(0, layout.nodeIds().size())
+            .mapToObj(column -> table.findNode(layout, column))
+            .filter(node -> node != null && node.lacksArray(array.name().counter()))
+            .count();
+    return layout.nodeIds().size() - lackingCount < layout.width();
   }
 
   /** Returns how many extents have a column that is incomplete, lost or out of service. */

@@ -1,11 +1,13 @@
 package com.vadelma.vault.storage.repair;
 
+import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.NodeSpace;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.Placement;
 import com.vadelma.vault.storage.nodes.StorageNode;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -23,10 +25,11 @@ public record ProviderSpace(
     var spaces = new LinkedHashMap<StorageMember, NodeSpace>();
     double incomingBytes = 0;
     for (StorageNode node : table.getNodes(provider)) {
+      NodeSpace space = getPlausibleSpace(node, table.getNodes(provider));
       if (!node.isEligible()) {
-        incomingBytes += (double) node.getSpace().usedBytes();
+        incomingBytes += (double) space.usedBytes();
       } else if (node.isReachable()) {
-        spaces.put(node.getMember(), node.getSpace());
+        spaces.put(node.getMember(), space);
       }
     }
     List<StorageMember> activeNodes = table.getMembership().listActiveNodes(provider);
@@ -37,5 +40,23 @@ public record ProviderSpace(
         NodeSpace.computeSpareRatio(spaces, new Redundancy(width, nodeCount)),
         incomingBytes,
         (double) nodeCount / width);
+  }
+
+  /**
+   * Each piece on a native node has two of its size on others. So a node that claims more than half
+   * of what the others hold is not believed, or it could have all stores refused.
+   */
+  private static NodeSpace getPlausibleSpace(StorageNode node, List<StorageNode> providerNodes) {
+    DoubleSummaryStatistics others =
+        providerNodes.stream()
+            .filter(other -> !other.equals(node))
+            .mapToDouble(other -> (double) other.getSpace().usedBytes())
+            .filter(bytes -> bytes > 0)
+            .summaryStatistics();
+    boolean isLimited = node.getMember().kind() == StorageKind.NATIVE && others.getCount() >= 2;
+    long maxUsedBytes = isLimited ? (long) (others.getSum() / 2) : Long.MAX_VALUE;
+    NodeSpace space = node.getSpace();
+    return new NodeSpace(
+        Math.clamp(space.usedBytes(), 0, maxUsedBytes), Math.max(0, space.spareBytes()));
   }
 }

@@ -156,6 +156,14 @@ final class CommandChecker implements SimulatedRaftLog.Listener {
     addCount(command.getClass().getSimpleName(), 1);
     if (command instanceof Command.Finish finish) {
       lastFinishedJobId = finish.jobId();
+    } else if (command instanceof Command.SetDamage damage && damage.ranks().length == 1) {
+      // One random slot marks an array that listings show to be lost, and is then retried.
+      StoredArray array = directory.findArray(damage.counter());
+      if (array != null) {
+        extents
+            .getState(array.name(), array.provider())
+            .allowRead(keyring.get(), array.layout(), damage.ranks()[0]);
+      }
     } else if (command instanceof Command.Delete delete) {
       recovery.onWriteCommitted(
           delete.tag(), delete.key(), ((CommandResult.Deleted) result).result());

@@ -61,6 +61,11 @@ final class ExtentState {
   }
 
   void selectRank(Keyring keyring, Layout layout, int rank) {
+    allowRead(keyring, layout, rank);
+    selectedRanks.set(rank);
+  }
+
+  void allowRead(Keyring keyring, Layout layout, int rank) {
     if (positions == null) {
       positions =
           Permutation.forArray(
@@ -75,7 +80,6 @@ final class ExtentState {
     }
     int stripe = positions[rank] / (StoredArray.ITEM_SLOTS * layout.width());
     readableSlots.set(stripe * StoredArray.ITEM_SLOTS + positions[rank] % StoredArray.ITEM_SLOTS);
-    selectedRanks.set(rank);
   }
 
   boolean mayRead(int itemIndex, int mask) {

@@ -29,6 +29,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -62,6 +64,7 @@ public final class ObliviousSimulation {
   private final InventoryChecker inventory;
   private SimulatedClients clients;
   private boolean hasLostSlots;
+  private boolean losesProvider;
   private long recoveryNanos;
 
   /** The records that were written during a lasting fault that stops the shard. */
@@ -135,7 +138,10 @@ public final class ObliviousSimulation {
     for (int episode = hasFaultsDuringCreation ? 1 : 0; episode < EPISODE_COUNT; episode++) {
       if (episode == EPISODE_COUNT - 1
           && cluster.scenario.kind() == Scenario.Kind.PROVIDER_DATA_LOSS) {
-        recorder.recordEvent(cluster.damager.damageSlots(true));
+        losesProvider = cluster.random.nextInt(3) > 0;
+        if (!losesProvider) {
+          recorder.recordEvent(cluster.damager.damageSlots(true));
+        }
         hasLostSlots = true;
       }
       runEpisode(unreliableNodes);
@@ -162,22 +168,32 @@ public final class ObliviousSimulation {
     checkReplicas();
   }
 
-  /** An extent with a lost slot is kept, and so is neither repaired nor erased. */
   private void runIdlePhase() {
     boolean rotatesKey =
-        !hasLostSlots && (!cluster.scenario.hasFaults() || cluster.random.nextBoolean());
+        hasLostSlots || !cluster.scenario.hasFaults() || cluster.random.nextBoolean();
     LongSet oldFingerprints = cluster.extents.collectFingerprints();
     if (rotatesKey) {
       cluster.rotateKey();
     }
     recorder.recordEvent(rotatesKey ? "rotate the key, and wait" : "wait until the shard is idle");
-    new IdleChecker(cluster, cluster.storageNodes).waitUntilWritesStop(MAX_BYTES_PER_NODE);
-    inventory.checkLeftoverExtents(cluster.storageNodes);
-    if (!hasLostSlots) {
-      inventory.waitForRedundancy();
+    var idleChecker = new IdleChecker(cluster, cluster.storageNodes);
+    idleChecker.waitUntilWritesStop(MAX_BYTES_PER_NODE);
+    if (hasLostSlots) {
+      // The refresh has met every lost slot by now, and no record needs one any longer.
+      recorder.recordEvent("abandon the missing slots");
+      CompletableFuture<Long> slotCount = cluster.drawLeader().getShard().abandonMissingSlots();
+      idleChecker.waitUntilWritesStop(MAX_BYTES_PER_NODE);
+      checkService(slotCount.state() == Future.State.SUCCESS, "abandoning the missing slots");
     }
+    inventory.checkLeftoverExtents(cluster.storageNodes);
+    inventory.waitForRedundancy();
     if (rotatesKey) {
       inventory.checkErasure(oldFingerprints);
+      recorder.recordEvent("retire the old keys, and restart all gateways");
+      cluster.retireOldKeys();
+      cluster.gateways.forEach(ObliviousGateway::crash);
+      cluster.gateways.forEach(ObliviousGateway::start);
+      checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "reading without the old keys");
     }
   }
 
@@ -218,6 +234,9 @@ public final class ObliviousSimulation {
         cluster.events.schedule(cluster.random.nextLong(EPISODE_NANOS), this::forceElection);
       }
       injector.injectFaults(EPISODE_NANOS);
+      if (losesProvider) {
+        injector.loseProviderData();
+      }
       injector.endAllFaults();
       cluster.damager.endTemporaryDamage();
       cluster.log.setHeartbeatLossProbability(0);

@@ -19,8 +19,8 @@ import java.util.SplittableRandom;
 final class SlotDamager {
   private static final int CELL_BYTES = StoredArray.SHARE_BYTES + SlotCipher.OVERHEAD_BYTES;
 
-  /** The last exceeds the damage table, so that reads wait. */
-  private static final List<Double> TEMPORARY_FRACTIONS = List.of(0.0003, 0.003, 0.003, 0.2);
+  /** The last withholds all of the extents, so that their slots return in batches. */
+  private static final List<Double> TEMPORARY_FRACTIONS = List.of(0.0003, 0.003, 0.003, 0.2, 1.0);
 
   private static final double PERMANENT_FRACTION = 0.002;
 

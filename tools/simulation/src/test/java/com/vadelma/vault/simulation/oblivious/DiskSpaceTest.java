@@ -1,0 +1,96 @@
+package com.vadelma.vault.simulation.oblivious;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.simulation.SimulatedClients;
+import com.vadelma.vault.simulation.SimulatedNode;
+import com.vadelma.vault.simulation.SimulatedStorageNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Full providers, on the production storage engine, which enforces its capacity. */
+class DiskSpaceTest {
+  private static final long TIMEOUT_NANOS = SmallCluster.TIMEOUT_NANOS;
+  private static final int CAPACITY_BYTES = 128 << 20;
+
+  private final SmallCluster shard = new SmallCluster(100);
+  private final ObliviousCluster cluster = shard.cluster;
+  private final List<SimulatedStorageNode> closingNodes = cluster.getProviderNodes(0);
+
+  /** Returns the batches of records, of which the last is stored only in part. */
+  private List<SimulatedClients> loadUntilRefused() {
+    var batches = new ArrayList<SimulatedClients>();
+    do {
+      assertThat(batches).as("stored batches").hasSizeLessThan(40);
+      batches.add(shard.createClients("batch" + batches.size() + "-"));
+    } while (batches.getLast().storeAllRecords(SECONDS.toNanos(3)));
+    assertThat(shard.recorder.getHistory().calls().getLast().answer().detail())
+        .endsWith("DISK_FULL");
+    return batches;
+  }
+
+  @Test
+  void shardThatIsLoadedUntilRefusedSurvivesARefreshAndARestartAndDeletesMakeRoom() {
+    closingNodes.forEach(node -> SmallCluster.setCapacity(node, CAPACITY_BYTES));
+    cluster.events.runFor(SECONDS.toNanos(2));
+    List<SimulatedClients> batches = loadUntilRefused();
+    assertThat(batches).hasSizeGreaterThan(2);
+
+    cluster.rotateKey();
+    batches.forEach(batch -> assertThat(batch.fetchAllRecords(TIMEOUT_NANOS)).isTrue());
+    cluster.listAllNodes().forEach(SimulatedNode::crash);
+    cluster.listAllNodes().forEach(SimulatedNode::start);
+    assertThat(
+            cluster.events.runUntil(
+                SECONDS.toNanos(60),
+                () -> cluster.getCommittedDirectory().getOldestKeyGeneration() == 2))
+        .as("the refresh has ended")
+        .isTrue();
+    for (SimulatedClients batch : batches.subList(0, batches.size() / 2 + 1)) {
+      assertThat(batch.deleteAllRecords(TIMEOUT_NANOS)).isTrue();
+    }
+
+    assertThat(batches.getLast().storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    batches.forEach(batch -> assertThat(batch.fetchAllRecords(TIMEOUT_NANOS)).isTrue());
+    shard.checkHistory();
+  }
+
+  @Test
+  void deletesAndFetchesContinueOnNodesThatOtherShardsHaveFilledToTheirReserve() {
+    closingNodes.forEach(node -> SmallCluster.setCapacity(node, CAPACITY_BYTES));
+    SimulatedClients clients = shard.createClients("r");
+    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    for (SimulatedStorageNode node : closingNodes) {
+      for (int mebibytes = 0; !node.isLowOnSpace(); mebibytes += 4) {
+        assertThat(mebibytes).isLessThan(CAPACITY_BYTES >> 20);
+        node.addForeignShares(4);
+        cluster.events.runFor(MILLISECONDS.toNanos(50));
+      }
+    }
+
+    assertThat(clients.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+    assertThat(clients.deleteAllRecords(TIMEOUT_NANOS)).isTrue();
+    assertThat(clients.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+    shard.checkHistory();
+  }
+
+  /** Other shards have yet to move their shares to the new nodes. */
+  @Test
+  void storesLeaveTheSpaceOfAnAcceptedDrain() {
+    for (int count = 0; count < 16; count++) {
+      closingNodes.forEach(node -> node.addForeignShares(4));
+      cluster.events.runFor(MILLISECONDS.toNanos(50));
+    }
+    for (int index = 0; index < closingNodes.size(); index++) {
+      cluster.addStorageNode(0);
+      SmallCluster.setCapacity(cluster.storageNodes.getLast(), CAPACITY_BYTES);
+    }
+    cluster.drainNodes(node -> node.id() <= closingNodes.size());
+    cluster.events.runFor(SECONDS.toNanos(5));
+
+    assertThat(loadUntilRefused()).hasSize(1);
+  }
+}
