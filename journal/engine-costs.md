@@ -50,3 +50,33 @@ so they should fall below 1% on a full shard; that is calculated, not measured.
 ## Wrong guess
 
 I first took the excess for the rounding of arrays alone. With 32 partitions that adds only 0.6% to the closing provider's writes.
+
+## Searching for fewer bytes
+
+On one machine the disk limits full pads, and the engine writes about 1.5 times the paged one's bytes. The model counted `hospital` on 103,000 records with a cache of 5%, one seed for each row.
+
+| Change to the row of 32 partitions and T = 0.030 N | Hit rate | Steps/op | Disk KB/op | Cost |
+| --- | --- | --- | --- | --- |
+| None | 0.804 | 0.609 | 17.9 | |
+| T = 0.026 N; and 64 partitions, as the engine has at this size; 16 partitions | 0.81 | 0.60 | 18.1; 18.9; 17.7 | |
+| T = 0.033 N; 0.036 N | 0.799; 0.788 | 0.619; 0.639 | 17.8; 17.9 | Pinned blocks fill the cache. |
+| T/2 dirty blocks instead of T/3, and twice the retained log | 0.802 | 0.606 | 17.9 | A cold refill reads 24% more. |
+| The same, with rounds of m + sqrt(m) steps | 0.787 | 0.598 | 17.7 | Five times as many fetches wait for a second round. |
+| Levels every 4 and 16 cycles; 3 and 15 | 0.80 | 0.61 | 17.8; 18.0 | |
+| `dummy_ratio` 2.5 | 0.804 | 0.610 | 17.1 | 28% more space |
+| Slots of 512 bytes | 0.800 | 1.088 | 15.9 | 1.8 times the steps, and so the reads and the directory's entries |
+
+**The parameters are at a flat optimum.** I expected longer-lived dirty blocks to absorb more overwrites of the working set. They do, but they displace cached blocks, and the added misses cancel the gain.
+
+Real clusters then ran four variants in rotation, three times each: 310,000 records, 15 s after loading a window of 14 s at 15,000/s, then 13 s saturated. Cells give each run. An asterisk marks over 4 cores of steal.
+
+| Variant | Store p99 at 15,000/s, ms | Saturated, thousand/s | Its KB/op | Its fetch p99, ms |
+| --- | --- | --- | --- | --- |
+| As it is | 146, 58, 64* | 32.5, 35.1, 25.2* | 24.2 to 25.7 | 207, 191, 199* |
+| Half as many partitions | 107*, 82, 121* | 28.1, 38.4, 17.2* | 23.0 to 23.6 | 389, 237, 364* |
+| Nodes commit bulk writes at once, not in turn | 21, 129, 107 | 34.4, 34.4, 37.4 | 24.3 to 24.6 | 182, 211, 174 |
+| Both, and 64 KiB of bulk in the device's queue | 1,093, 79*, 444; two runs refused requests | 34.2, 28.7*, 28.4 | 23.0 to 23.3 | 383, 293*, 574 |
+
+None was adopted. Fewer partitions save 4% of the bytes, but each job then takes twice as much of the lag, and misses wait for it.
+**The tail follows the disk's state, not the variant.** The only window in which a write took 0.3 ms had a p99 of 18 ms for fetches and 21 for stores. With 1.1 to 4.7 ms per write, at the same 400 MB/s, the store p99 was 58 or more.
+These windows follow the load's 26 GB closely, so they may still pay for its write-back on the host. That was not tested.

@@ -25,7 +25,8 @@ final class JobPlanner {
   private JobPlanner() {}
 
   /**
-   * Returns jobs, longest first, for the classes in whose name {@code classPattern} occurs.
+   * Returns jobs, the unit tests first and then the longest, for the classes in whose name {@code
+   * classPattern} occurs.
    *
    * @param recordedSeconds wall times by class name, which only affect grouping and order
    */
@@ -38,7 +39,10 @@ final class JobPlanner {
           .sorted(LONGEST_FIRST)
           .forEach(single -> addToFirstFit(jobs, single));
     }
-    jobs.sort(LONGEST_FIRST);
+    // Unit tests find most defects, so they must not wait for the clusters.
+    jobs.sort(
+        Comparator.comparing((TestJob job) -> job.kind() != TestKind.UNIT)
+            .thenComparing(LONGEST_FIRST));
     return jobs;
   }
 

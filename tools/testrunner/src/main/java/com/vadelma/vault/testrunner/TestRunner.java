@@ -18,8 +18,8 @@ import java.util.regex.Pattern;
  * Runs the tests of built modules: {@code TestRunner ROOT CLASS_PATTERN MODULE...}.
  *
  * <p>Jobs in real time get cores of their own, so that none can make another miss a time limit.
- * They mostly wait, and the jobs in virtual time use the CPU time that they leave. Both run longest
- * first, by the times in .ci/test-seconds.properties. journal/test-schedule.md has the reasons.
+ * They mostly wait, and the jobs in virtual time use the CPU time that they leave. Both are ordered
+ * by the times in .ci/test-seconds.properties. journal/test-schedule.md has the reasons.
  */
 public final class TestRunner {
   private static final String SECONDS_FILE_NAME = "test-seconds.properties";
