@@ -1,5 +1,8 @@
 package com.vadelma.vault.engine;
 
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings;
@@ -80,6 +83,33 @@ class RefreshTest {
   void shardWithoutAnyClientNeedsNoRefresh() {
     fixture.scheduler.advanceTime(DEADLINE.multipliedBy(2));
     assertThat(refreshes).isEmpty();
+  }
+
+  @Test
+  void idleShardLeavesEachPartitionOfAPostgresqlServerBeforeItsNextTurn() {
+    var nodes = new ArrayList<>(fixture.membership.nodes());
+    nodes.replaceAll(
+        node ->
+            node.provider() != 2
+                ? node
+                : new StorageMember(
+                    node.id(), node.name(), 2, node.operator(), node.kind(), node.machine(), node.host(), node.port(), true));
+    nodes.add(new StorageMember(99, "pg", 2, "pg", StorageKind.POSTGRESQL, "pg", "pg", 1, false));
+    fixture.membership = new Membership(2, List.of(), nodes);
+    fixture.storeRecords(0, 100, 1);
+    fixture.scheduler.advanceTime(DEADLINE);
+    refreshes.clear();
+
+    for (int period = 0; period < 2; period++) {
+      List<Label> extents = fixture.providers.getNode(99).listExtents();
+      fixture.scheduler.advanceTime(DEADLINE.multipliedBy(7).dividedBy(8));
+      assertThat(fixture.providers.getNode(99).listExtents())
+          .isNotEmpty()
+          .doesNotContainAnyElementsOf(extents);
+    }
+
+    assertThat(refreshes).hasSizeBetween(2, 4);
+    fixture.checkAllRecords();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.vadelma.vault.storage;
 
+import com.vadelma.vault.common.Membership.StorageKind;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.directory.extents.Layout;
@@ -174,6 +175,12 @@ public final class ShardStorage {
   /** Returns whether some provider has no write quorum of nodes outside their reserved space. */
   public boolean isSpaceLow() {
     return health.isSpaceLow();
+  }
+
+  /** Returns whether a PostgreSQL server holds or may take extents. */
+  public boolean usesPostgresql() {
+    return table.getNodes().stream()
+        .anyMatch(node -> node.isInUse() && node.getMember().kind() == StorageKind.POSTGRESQL);
   }
 
   /** Probes one responsive node of each provider, and further nodes if that one is late. */

@@ -77,7 +77,7 @@ public final class RefreshScheduler {
       return;
     }
     long replacementNanos = SECONDS.toNanos(context.settings.nodeReplacementSeconds());
-    if (isErasureDue()) {
+    if (isErasureDue() || blocksPartitionErasure()) {
       proposeRefresh("the erasure deadline");
     } else if (isKeyOutdated()) {
       proposeRefresh("a new key generation");
@@ -96,6 +96,17 @@ public final class RefreshScheduler {
         && directory.getCounterAtLastUse() >= refreshedCounter
         && (refreshedCounter < 0
             || directory.getClockMillis() - refreshedMillis >= getDeadlineMillis() / 4);
+  }
+
+  /**
+   * PostgreSQL erases only a partition without live rows, and all shards share the partitions. So
+   * there even an idle shard must replace its extents; see journal/engine-postgresql.md.
+   */
+  private boolean blocksPartitionErasure() {
+    long maxAgeMillis = getDeadlineMillis() / 2;
+    return directory.getOldestExtentAgeMillis() >= maxAgeMillis
+        && (refreshedCounter < 0 || directory.getClockMillis() - refreshedMillis >= maxAgeMillis)
+        && storage.usesPostgresql();
   }
 
   private boolean hasExpiredExtent() {
