@@ -1,10 +1,10 @@
 package com.vadelma.vault.engine;
 
-import com.vadelma.vault.common.Membership.StorageKind;
-import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.directory.Precondition;
@@ -93,7 +93,15 @@ class RefreshTest {
             node.provider() != 2
                 ? node
                 : new StorageMember(
-                    node.id(), node.name(), 2, node.operator(), node.kind(), node.machine(), node.host(), node.port(), true));
+                    node.id(),
+                    node.name(),
+                    2,
+                    node.operator(),
+                    node.kind(),
+                    node.machine(),
+                    node.host(),
+                    node.port(),
+                    true));
     nodes.add(new StorageMember(99, "pg", 2, "pg", StorageKind.POSTGRESQL, "pg", "pg", 1, false));
     fixture.membership = new Membership(2, List.of(), nodes);
     fixture.storeRecords(0, 100, 1);

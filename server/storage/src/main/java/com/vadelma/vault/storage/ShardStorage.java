@@ -1,8 +1,8 @@
 package com.vadelma.vault.storage;
 
-import com.vadelma.vault.common.Membership.StorageKind;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;

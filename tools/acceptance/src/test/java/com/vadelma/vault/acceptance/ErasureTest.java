@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
+@PagedEngineOnly
 class ErasureTest {
   private static final Duration DEADLINE = Duration.ofSeconds(20);
   private static final int PATTERN_BYTES = 32;

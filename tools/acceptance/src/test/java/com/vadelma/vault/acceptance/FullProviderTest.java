@@ -12,7 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 class FullProviderTest {
-  private static final long CAPACITY_MIB = 32;
+  /** An empty shard of the oblivious engine reserves about 105 MiB at each provider. */
+  private static final long CAPACITY_MIB = TestCluster.IS_OBLIVIOUS ? 320 : 32;
+
   private static final int BATCH_RECORDS = 1000;
   private static final int BODY_BYTES = 4000;
 

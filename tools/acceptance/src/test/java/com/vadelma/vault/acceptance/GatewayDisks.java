@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -40,18 +39,10 @@ final class GatewayDisks {
   /** Returns the wrapped pad seeds in all logs and checkpoints, one character per byte. */
   static Set<String> findPadSeeds(LocalCluster nodes) throws IOException {
     var seeds = new ArrayList<byte[]>();
+    readLogEntries(nodes).forEach(entry -> addLoggedSeeds(entry, seeds));
     for (File file : listFiles(nodes)) {
-      LogSegmentPath segment = LogSegmentPath.matchLogSegment(file.toPath());
       try {
-        if (segment != null) {
-          LogSegment.readSegmentFile(
-              file,
-              segment.getStartEnd(),
-              SizeInBytes.valueOf(2 << 20),
-              CorruptionPolicy.WARN_AND_RETURN,
-              null,
-              entry -> addLoggedSeeds(entry, seeds));
-        } else if (file.getName().equals("checkpoint")) {
+        if (file.getName().equals("checkpoint")) {
           var input =
               new DataInputStream(new ByteArrayInputStream(Files.readAllBytes(file.toPath())));
           input.skipNBytes(CHECKPOINT_PREFIX_BYTES);
@@ -69,13 +60,36 @@ final class GatewayDisks {
         .collect(Collectors.toSet());
   }
 
-  private static void addLoggedSeeds(LogEntryProto entry, List<byte[]> seeds) {
-    if (entry.hasStateMachineLogEntry()) {
-      byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-      for (Command command : LogEntryCodec.decodeLogEntry(bytes).commands()) {
-        if (command instanceof Command.OpenExtent open) {
-          seeds.add(open.wrappedSeed());
+  /** Returns the shards' entries in all Raft logs. */
+  static List<byte[]> readLogEntries(LocalCluster nodes) throws IOException {
+    var entries = new ArrayList<byte[]>();
+    for (File file : listFiles(nodes)) {
+      LogSegmentPath segment = LogSegmentPath.matchLogSegment(file.toPath());
+      try {
+        if (segment != null) {
+          LogSegment.readSegmentFile(
+              file,
+              segment.getStartEnd(),
+              SizeInBytes.valueOf(2 << 20),
+              CorruptionPolicy.WARN_AND_RETURN,
+              null,
+              entry -> {
+                if (entry.hasStateMachineLogEntry()) {
+                  entries.add(entry.getStateMachineLogEntry().getLogData().toByteArray());
+                }
+              });
         }
+      } catch (NoSuchFileException deleted) {
+        continue;
+      }
+    }
+    return entries;
+  }
+
+  private static void addLoggedSeeds(byte[] entry, List<byte[]> seeds) {
+    for (Command command : LogEntryCodec.decodeLogEntry(entry).commands()) {
+      if (command instanceof Command.OpenExtent open) {
+        seeds.add(open.wrappedSeed());
       }
     }
   }

@@ -18,6 +18,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** One provider node holds, and so lists, extents that no gateway wrote. */
+@PagedEngineOnly
 class LyingNodeTest {
   private static final String LYING_NODE = "p0-n0";
   private static final int INVENTED_EXTENT_COUNT = 48;

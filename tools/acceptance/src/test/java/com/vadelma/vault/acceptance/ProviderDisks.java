@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
 /** Reads the providers' disks with the keys, in a cluster of {@link ObservedGatewayMain}. */
 final class ProviderDisks {
   /** Small enough that a few megabytes of records make segment files be recycled. */
-  static final long CAPACITY_MIB = 64;
+  static final long CAPACITY_MIB = TestCluster.IS_OBLIVIOUS ? 256 : 64;
 
   private static final int MAX_OPEN_ATTEMPTS = 5;
 
@@ -98,7 +99,7 @@ final class ProviderDisks {
 
   private Optional<byte[]> readShare(int provider, Label label) throws IOException {
     for (String name : nodes.getProviderNodeNames(provider)) {
-      try (var reader = openReader(name)) {
+      try (var reader = openReader(nodes.getDataDirectory(name))) {
         Optional<byte[]> share = reader.readShare(label);
         if (share.isPresent()) {
           return share;
@@ -109,10 +110,10 @@ final class ProviderDisks {
   }
 
   /** Retries, because the running node can delete a segment between its listing and its scan. */
-  private ShareReader openReader(String nodeName) throws IOException {
+  static ShareReader openReader(Path dataDirectory) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return ShareReader.open(nodes.getDataDirectory(nodeName));
+        return ShareReader.open(dataDirectory);
       } catch (NoSuchFileException | LostFileException e) {
         if (attempt == MAX_OPEN_ATTEMPTS) {
           throw e;

@@ -49,6 +49,7 @@ class SharesTest {
 
   @Test
   @Order(1)
+  @PagedEngineOnly
   void fourSharesFromTheDisksOpenAndAnyThreeDoNot() throws IOException {
     byte[] body = "a diagnosis that no provider may read".getBytes(UTF_8);
     cluster.client.put("Condition/1", body);

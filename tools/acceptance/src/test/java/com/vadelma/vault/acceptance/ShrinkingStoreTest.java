@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
+@PagedEngineOnly
 class ShrinkingStoreTest {
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration IDLE_DURATION = Duration.ofSeconds(4);

@@ -101,19 +101,38 @@ final class BlockWorkload {
   private void verifyBlocks(int[] blocks) {
     TakenRound round = takeRound(blocks);
     fixture.maxCompletedStep = round.getFirstStep();
-    byte[][] rebuilt = new byte[blocks.length][StoredArray.SHARE_BYTES];
+    byte[][][] shares = new byte[Addresses.PROVIDER_COUNT][blocks.length][StoredArray.SHARE_BYTES];
     for (int tier = 0; tier < Addresses.TIER_COUNT; tier++) {
-      xorShares(round, tier, rebuilt);
+      xorShares(round, tier, shares[directory.getProviderOfTier(tier)]);
     }
     for (int step = 0; step < blocks.length; step++) {
       assertThat(round.getBlock(step)).isEqualTo(blocks[step]);
       byte[] contents = fixture.contentsByBlock.get(blocks[step]);
-      assertThat(Arrays.mismatch(rebuilt[step], Arrays.copyOf(contents, StoredArray.SHARE_BYTES)))
-          .as("the first wrong byte of block %d", blocks[step])
-          .isEqualTo(-1);
+      byte[] expected = Arrays.copyOf(contents, StoredArray.SHARE_BYTES);
+      assertThat(countEqualBytes(shares, step, -1, expected))
+          .as("the right bytes of block %d", blocks[step])
+          .isEqualTo(expected.length);
+      for (int omitted = 0; omitted < shares.length; omitted++) {
+        // Chance gives 4 of 1,008.
+        assertThat(countEqualBytes(shares, step, omitted, expected)).isLessThan(40);
+      }
     }
     fixture.maxCompletedStep = Long.MAX_VALUE;
     fixture.context.requestPoll();
+  }
+
+  /** Compares {@code expected} with the XOR of the step's shares, without one provider's. */
+  private static int countEqualBytes(
+      byte[][][] shares, int step, int omittedProvider, byte[] expected) {
+    int count = 0;
+    for (int offset = 0; offset < expected.length; offset++) {
+      byte value = 0;
+      for (int provider = 0; provider < shares.length; provider++) {
+        value ^= provider == omittedProvider ? (byte) 0 : shares[provider][step][offset];
+      }
+      count += value == expected[offset] ? 1 : 0;
+    }
+    return count;
   }
 
   private void xorShares(TakenRound round, int tier, byte[][] rebuilt) {
