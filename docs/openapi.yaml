@@ -408,6 +408,27 @@ paths:
               schema: {$ref: "#/components/schemas/ShardCount"}
         4XX: {$ref: "#/components/responses/Rejected"}
         5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/shards/abandon-slots:
+    post:
+      operationId: abandonSlots
+      summary: Give up the slots of one shard that providers have lost
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shard]
+              properties:
+                shard: {type: integer}
+      responses:
+        "200":
+          description: The count of those slots, as `slot_count`.
+          content:
+            application/json:
+              schema: {type: object}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
   /v1/admin/revocations:
     get:
       operationId: getRevocations

@@ -89,6 +89,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [The directory's tables](directory.md)
 - [The directory of the oblivious engine](engine-directory.md)
 - [PostgreSQL as a provider of the oblivious engine](engine-postgresql.md)
+- [Blocks of 512 bytes](engine-block-size.md)
 - [The Raft library](raft-library.md)
 - [Pipelined Raft appends](append-pipelining.md)
 - [Confirming a leader by heartbeats](leadership-confirmation.md)

@@ -16,3 +16,8 @@ and `erased_before` stops. This was found by reading; `PostgresqlLifecycleTest.s
 
 So invariant "a shard without requests stops writing" has one exception, which the operator selects and no provider can cause. An extent that
 damage keeps causes no more than that one refresh per half deadline.
+
+## Capacity
+
+It is not measured in either role: the host was too slow for a representative run. Both roles pass functional tests;
+see [the table](acceptance-on-oblivious-engine.md#results).

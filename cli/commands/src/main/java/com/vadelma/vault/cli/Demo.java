@@ -7,7 +7,11 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.ShardSettings.Engine;
+import com.vadelma.vault.crypto.SlotCipher;
 import com.vadelma.vault.deployment.LocalCluster;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.provider.ShareReader;
 import com.vadelma.vault.provider.ShareReader.StoredShare;
 import java.io.IOException;
@@ -28,6 +32,8 @@ final class Demo {
   private static final String INSPECTED_NODE = "p0-n0";
   private static final int SHOWN_SHARE_COUNT = 3;
   private static final int SHOWN_SHARE_BYTES = 16;
+  private static final int ITEM_BYTES =
+      StoredArray.ITEM_SLOTS * (StoredArray.SHARE_BYTES + SlotCipher.OVERHEAD_BYTES);
 
   private final LocalCluster cluster;
   private final VaultClient client;
@@ -59,7 +65,10 @@ final class Demo {
     }
 
     System.out.println("\n4. What a provider holds: the disk of node " + INSPECTED_NODE + ".");
-    showShares(cluster.getDataDirectory(INSPECTED_NODE));
+    GatewayConfig config = GatewayConfig.load(cluster.getNode("g0").bundleDirectory());
+    showShares(
+        cluster.getDataDirectory(INSPECTED_NODE),
+        config.shardSettings().engine() == Engine.OBLIVIOUS);
     searchFiles(cluster.getDataDirectory(INSPECTED_NODE));
 
     System.out.println("\n5. Killing the rest of provider 0. Requests are refused, never wrong.");
@@ -91,14 +100,18 @@ final class Demo {
     checkStep(Arrays.equals(body.orElse(null), expectedBodies.get(id)), id + " came back wrong");
   }
 
-  private static void showShares(Path dataDirectory) throws IOException {
+  private static void showShares(Path dataDirectory, boolean isOblivious) throws IOException {
     try (var reader = ShareReader.open(dataDirectory)) {
-      List<StoredShare> shares = reader.listShares();
+      // The oblivious engine's log batches and backup have other lengths than its arrays' items.
+      List<StoredShare> shares =
+          reader.listShares().stream()
+              .filter(share -> !isOblivious || share.length() == ITEM_BYTES)
+              .toList();
       List<Integer> lengths = shares.stream().map(StoredShare::length).distinct().toList();
       checkStep(lengths.size() == 1, "the shares have the lengths " + lengths);
       System.out.printf(
-          "   %d shares, each of %d bytes, under random-looking labels. Most are unused pads.%n",
-          shares.size(), lengths.getFirst());
+          "   %d %s, each of %d bytes, under random-looking labels. Most are unused pads.%n",
+          shares.size(), isOblivious ? "items of 16 shares" : "shares", lengths.getFirst());
       for (StoredShare share : shares.stream().limit(SHOWN_SHARE_COUNT).toList()) {
         byte[] bytes = reader.readShare(share.label()).orElseThrow();
         System.out.printf(

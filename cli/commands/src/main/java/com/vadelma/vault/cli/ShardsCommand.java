@@ -3,6 +3,7 @@ package com.vadelma.vault.cli;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Release;
+import com.vadelma.vault.gateway.endpoints.DamageRoutes;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.gateway.membership.ShardSplitter;
 import java.io.IOException;
@@ -11,7 +12,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "shards", description = "Increase the number of shards of a running cluster.")
+@Command(
+    name = "shards",
+    description = "Add shards to a running cluster, or give up a shard's lost data.")
 final class ShardsCommand {
   @Command(
       name = "split",
@@ -57,6 +60,32 @@ final class ShardsCommand {
               ? "The cluster has " + shardCount + " shards."
               : "Still splitting: " + String.join("; ", steps) + ". Repeat with --wait SECONDS.");
       return steps.isEmpty() ? ExitCode.OK : ExitCode.DEGRADED;
+    }
+  }
+
+  @Command(
+      name = "abandon-slots",
+      description = {
+        "Give up the slots that providers have lost, so that their extents can be deleted.",
+        "Records that need one stay unreadable, even if the provider restores its data."
+      })
+  int abandonSlots(
+      @Mixin ClusterOption cluster,
+      @Option(names = "--shard", required = true, paramLabel = "INDEX", description = "The shard.")
+          int shard,
+      @Option(names = "--accept-data-loss", required = true, description = "Confirm the loss.")
+          boolean acceptsDataLoss)
+      throws IOException {
+    if (!acceptsDataLoss) {
+      throw new IllegalArgumentException("--accept-data-loss is false, so nothing was given up");
+    }
+    try (var client = cluster.openClient()) {
+      ApiRequest request =
+          ApiRequest.of("POST", "/v1/admin/shards/abandon-slots")
+              .withBody(Json.toBytes(new DamageRoutes.Target(shard)));
+      var result = Json.fromBytes(client.call(request).getBody(), DamageRoutes.Abandoned.class);
+      System.out.printf("Shard %d gave up %d slots.%n", shard, result.slotCount());
+      return ExitCode.OK;
     }
   }
 

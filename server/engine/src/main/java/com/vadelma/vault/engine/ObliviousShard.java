@@ -183,6 +183,7 @@ public final class ObliviousShard implements Shard {
    *
    * @return the count of those slots. It never completes if the leader stops first.
    */
+  @Override
   public CompletableFuture<Long> abandonMissingSlots() {
     var slotCount = new CompletableFuture<Long>();
     environment

@@ -9,6 +9,7 @@ import com.vadelma.vault.gateway.audit.AuditLog;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.endpoints.AuditRoutes;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes;
+import com.vadelma.vault.gateway.endpoints.DamageRoutes;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.endpoints.IssuerRoutes;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
@@ -177,6 +178,9 @@ final class FrontEnd {
         new IssuerRoutes(documents.getCredentials(), environment.authenticator().getIssuers())
             .getRoutes());
     routes.addAll(new KeyRoutes(documents, routerList.getFirst()).getRoutes());
+    var damageRoutes = new DamageRoutes(shards, documents.getMembership(), routerList.getFirst());
+    callHandlers.addHandler(DamageRoutes.ABANDON_SLOTS, damageRoutes::abandonSlotsIfLeading);
+    routes.add(damageRoutes.getRoute());
     var splitter =
         resources.add(
             new ShardSplitter(

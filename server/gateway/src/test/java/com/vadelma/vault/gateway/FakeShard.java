@@ -35,6 +35,7 @@ final class FakeShard implements Shard {
     volatile int oldestKeyGeneration = 1;
     volatile int followerKeyGenerationLag;
     volatile boolean isStatusFailing;
+    volatile CompletableFuture<Long> abandonedSlots = CompletableFuture.completedFuture(0L);
     volatile UnaryOperator<Outcome> outcomeEditor = UnaryOperator.identity();
 
     synchronized long countWrites() {
@@ -124,6 +125,11 @@ final class FakeShard implements Shard {
   @Override
   public CompletableFuture<TagListing> listTags(int partition) {
     return CompletableFuture.completedFuture(new TagListing(store.listTags(partition), List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Long> abandonMissingSlots() {
+    return store.abandonedSlots;
   }
 
   @Override

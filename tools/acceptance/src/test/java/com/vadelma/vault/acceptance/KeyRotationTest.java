@@ -81,16 +81,20 @@ class KeyRotationTest {
     return GatewayConfig.load(cluster.nodes.getNode(gatewayName).bundleDirectory());
   }
 
-  /** Returns the secret of the only generation, and the label key that leaders derive from it. */
+  /** Returns the secret of the only generation, and a key that its leaders derive from it. */
   private static List<byte[]> deriveKeys(TestCluster cluster)
       throws IOException, GeneralSecurityException {
     GatewayConfig config = loadConfig(cluster, "g0");
     byte[] keyring = config.keyWrapping().readSecret(config.keyringFile());
     byte[] secret = Arrays.copyOfRange(keyring, keyring.length - KEY_BYTES, keyring.length);
+    // The oblivious engine's is the second half of a slot key of shard 1, which g1 leads.
+    String purpose = TestCluster.IS_OBLIVIOUS ? "vadelma/1/slot/1/0/0" : "vadelma/1/label/0";
+    int length = TestCluster.IS_OBLIVIOUS ? 2 * KEY_BYTES : KEY_BYTES;
     var parameters =
         HKDFParameterSpec.expandOnly(
-            new SecretKeySpec(secret, "Generic"), "vadelma/1/label/0".getBytes(UTF_8), KEY_BYTES);
-    return List.of(secret, KDF.getInstance("HKDF-SHA256").deriveData(parameters));
+            new SecretKeySpec(secret, "Generic"), purpose.getBytes(UTF_8), length);
+    byte[] derived = KDF.getInstance("HKDF-SHA256").deriveData(parameters);
+    return List.of(secret, Arrays.copyOfRange(derived, length - KEY_BYTES, length));
   }
 
   /** Returns the {@code keys} that occur in a dump of the gateway's reachable objects. */

@@ -79,6 +79,10 @@ class OpenApiTest {
             .withBody(Json.toBytes(Map.of("shard_count", shardCount))));
 
     assertResponse(200, ApiRequest.of("GET", "/v1/admin/shards"));
+    assertResponse(
+        400,
+        ApiRequest.of("POST", "/v1/admin/shards/abandon-slots")
+            .withBody(Json.toBytes(Map.of("shard", shardCount))));
     byte[] revocations =
         assertResponse(200, ApiRequest.of("GET", "/v1/admin/revocations")).getBody();
     ApiRequest publish = ApiRequest.of("PUT", "/v1/admin/revocations");

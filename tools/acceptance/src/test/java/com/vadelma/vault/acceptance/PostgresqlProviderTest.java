@@ -288,8 +288,13 @@ class PostgresqlProviderTest {
             });
     assertThat(isSwept).isTrue();
     cluster.assertRecords(records);
-    assertThat(queryColumn(single, "SELECT DISTINCT length(share) FROM vadelma_v1_shares"))
-        .containsExactly("4608");
+    List<String> lengths =
+        queryColumn(single, "SELECT DISTINCT length(share) FROM vadelma_v1_shares");
+    if (TestCluster.IS_OBLIVIOUS) {
+      assertThat(lengths).map(Integer::valueOf).allMatch(PostgresqlProviderTest::isRoundedLength);
+    } else {
+      assertThat(lengths).containsExactly("4608");
+    }
     assertThat(queryColumn(single, query + " WHERE position('Patient-Virtanen' IN share) > 0"))
         .isEmpty();
     var labels =
@@ -347,6 +352,19 @@ class PostgresqlProviderTest {
       assertThat(getStatus(id)).as(id).isGreaterThanOrEqualTo(500);
     }
     cluster.assertRecords(storeRecords("emptied"));
+  }
+
+  /**
+   * Items and log batches have 8, 10, 12, 14, 16, 20, ... slots of 1 KiB, and the backup's items
+   * whole cells of 2 KiB behind a header. A chunk of a full backup has a fixed length.
+   */
+  private static boolean isRoundedLength(int length) {
+    int slotCount = length / 1024;
+    boolean isItem =
+        length % 1024 == 0
+            && slotCount >= 8
+            && slotCount % (Integer.highestOneBit(slotCount) / 4) == 0;
+    return isItem || length % 2048 == 93 || length == 65_645;
   }
 
   private static Label parseLabel(String text) {

@@ -60,7 +60,8 @@ public record AuditEvent(
     UNAUTHENTICATED,
     SEARCH_AUDIT,
     SET_ISSUER,
-    REMOVE_ISSUER
+    REMOVE_ISSUER,
+    ABANDON_SLOTS
   }
 
   public AuditEvent(

@@ -256,8 +256,8 @@ final class Diagnosis {
       addRedundancyProblem(
           engine == null
               ? subject + " has " + shard.quarantinedPages() + " unreadable pages"
-              : "%s has %d unreadable slots, and %d blocks of records lack one; 'vadelma unreadable' lists the records"
-                  .formatted(subject, shard.quarantinedPages(), engine.incompleteBlocks()));
+              : "%s has %d unreadable blocks; 'vadelma unreadable' lists their records"
+                  .formatted(subject, shard.quarantinedPages()));
     }
     if (engine != null && !engine.keptExtents().isEmpty()) {
       warnings.add(describeKeptExtents(subject, engine.keptExtents()));
@@ -265,7 +265,7 @@ final class Diagnosis {
   }
 
   private static String describeKeptExtents(String subject, List<KeptExtent> extents) {
-    return "%s keeps extents %s for their damaged slots at providers %s, which delays erasure, drains and the retirement of keys"
+    return "%s keeps extents %s for their damaged slots at providers %s, which delays erasure, drains and the retirement of keys; restore that data, or see 'vadelma shards abandon-slots --help'"
         .formatted(
             subject,
             extents.stream().map(KeptExtent::counter).distinct().toList(),

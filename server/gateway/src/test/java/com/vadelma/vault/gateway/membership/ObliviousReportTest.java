@@ -55,7 +55,7 @@ class ObliviousReportTest {
 
     assertThat(report.shards().getFirst().engine()).isEqualTo(cluster.engine);
     assertThat(report.redundancyComplete()).isFalse();
-    assertThat(report.problems()).singleElement().asString().contains("3 unreadable slots");
+    assertThat(report.problems()).singleElement().asString().contains("3 unreadable blocks");
     assertThat(report.warnings())
         .singleElement()
         .asString()

@@ -36,6 +36,15 @@ public interface Shard extends LogStateMachine {
 
   CompletableFuture<ShardStatus> getStatus();
 
+  /**
+   * Gives up the slots that providers have lost, and returns their count. A failure changed
+   * nothing.
+   */
+  default CompletableFuture<Long> abandonMissingSlots() {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("only the oblivious engine has slots"));
+  }
+
   CompletableFuture<SplitStatus> getSplitStatus();
 
   /**
