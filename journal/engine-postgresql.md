@@ -19,5 +19,5 @@ damage keeps causes no more than that one refresh per half deadline.
 
 ## Capacity
 
-It is not measured in either role: the host was too slow for a representative run. Both roles pass functional tests;
-see [the table](acceptance-on-oblivious-engine.md#results).
+It is not measured in either role: the host was too slow for a representative run. As a pad provider it passes
+[the acceptance tests](acceptance-on-oblivious-engine.md#results). No test has made a server the closing provider of arrays.

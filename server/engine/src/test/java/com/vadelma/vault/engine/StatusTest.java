@@ -12,6 +12,8 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
+import com.vadelma.vault.storage.memory.MemoryNode;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,6 +104,26 @@ class StatusTest {
 
     node.setRejectedRequests(_ -> false);
     fixture.runUntil(() -> getLeaderStatus().nodes().stream().allMatch(NodeStatus::reachable));
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-slow-rolling-restart", message = "extents that lack a piece")
+  void redundancyReturnsSoonAfterANodeRestartsUnderLoad() {
+    fixture.storeRecords(0, 200, 1);
+    var node = fixture.providers.getNode(fixture.membership.listActiveNodes(1).getFirst().id());
+    node.setLink(MemoryNode.Link.REFUSING);
+    // Lets jobs at every provider finish without the node.
+    fixture.storeRecords(200, 2000, 2);
+    node.setLink(MemoryNode.Link.UP);
+    node.restart(true);
+
+    long endNanos = fixture.scheduler.nanoTime() + Duration.ofSeconds(15).toNanos();
+    while (fixture.scheduler.nanoTime() < endNanos) {
+      fixture.execute(ShardFixture.createFetch(0));
+      fixture.scheduler.advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertThat(getLeaderStatus().repairBacklogExtents()).as("extents that lack a piece").isZero();
   }
 
   @Test
