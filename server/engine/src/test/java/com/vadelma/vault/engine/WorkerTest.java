@@ -233,6 +233,36 @@ class WorkerTest {
     fixture.checkAllRecords();
   }
 
+  @Test
+  void jobOfASilentLeaderEndsWithItsLease() {
+    loadShard(PadFormat.SEED, "w0");
+    Host worker = hosts.getHost("w0");
+    runLoadUntilBusy(worker);
+    worker.nanosPerRequest = Duration.ofHours(1).toNanos();
+    runLoad(Duration.ofMillis(300));
+    hosts.isLeaderIsolated = true;
+
+    runLoad(Duration.ofSeconds(1));
+    assertThat(worker.service.getRunningJobCount()).isPositive();
+    runLoad(Duration.ofSeconds(2));
+
+    assertThat(worker.service.getRunningJobCount()).isZero();
+    checkNoRequestFailed();
+  }
+
+  @Test
+  void workerKeepsNoRequestAndRefusesAMalformedOne() {
+    loadShard(PadFormat.SEED, "w0");
+    byte[] request = {0, 1, 2, 3};
+    var replies = new ArrayList<byte[]>();
+
+    hosts.getHost("w0").service.handleRequest(request, replies::add);
+    fixture.runUntil(() -> !replies.isEmpty());
+
+    assertThat(replies).containsOnlyNulls();
+    assertThat(request).containsOnly(0);
+  }
+
   private long countOrphans() {
     ShardDirectory directory = fixture.shard.getDirectory();
     long count = 0;
