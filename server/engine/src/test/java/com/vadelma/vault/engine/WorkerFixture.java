@@ -142,6 +142,7 @@ final class WorkerFixture implements JobTransport {
 
     boolean reachesProviders = true;
     int putCount;
+    int getCount;
 
     private final Set<Consumer<byte[]>> pendingReplies = new LinkedHashSet<>();
     private final List<Runnable> pausedTasks = new ArrayList<>();
@@ -237,6 +238,7 @@ final class WorkerFixture implements JobTransport {
         throw new AssertionError("a job has sent " + request.getClass().getSimpleName());
       }
       putCount += request instanceof Request.Put ? 1 : 0;
+      getCount += request instanceof Request.GetSlots ? 1 : 0;
       linkFreeNanos = Math.max(linkFreeNanos, nanoTime()) + nanosPerRequest;
       schedule(
           linkFreeNanos - nanoTime(),

@@ -13,6 +13,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.WorkerFixture.Host;
+import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.TrafficClass;
@@ -22,9 +23,11 @@ import com.vadelma.vault.storage.memory.MemoryProviders;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -319,6 +322,22 @@ class WorkerTest {
   }
 
   @Test
+  void workerDropsAJobBetweenItsReadsAndWritesWhenItsKeyIsRetired() {
+    loadShard(PadFormat.SEED, "w0");
+    Host worker = hosts.getHost("w0");
+    worker.nanosPerRequest = Duration.ofMillis(3).toNanos();
+    int getCount = worker.getCount;
+    runLoadUntil(() -> worker.getCount > getCount);
+
+    worker.keyring = fixture.keyring.addGeneration(new SecureRandom()).retireGenerationsBefore(2);
+    worker.service.onKeyringChanged();
+    runLoad(Duration.ofSeconds(1));
+
+    assertThat(fixture.getCount(Counter.ABANDONED_JOBS)).isPositive();
+    checkNoRequestFailed();
+  }
+
+  @Test
   void workerWithAnOlderMembershipGetsNoJobOnNewNodes() {
     loadShard(PadFormat.SEED, "w0");
     Host worker = hosts.getHost("w0");
@@ -372,7 +391,17 @@ class WorkerTest {
 
   @Test
   void providerThatDelaysJobsEverywhereCausesBoundedRepeats() {
-    loadShard(PadFormat.SEED, "w0", "w1", "w2", "w3", "w4", "w5");
+    // With few workers, their suspensions alone would end the repeats.
+    loadShard(
+        PadFormat.SEED,
+        IntStream.range(0, 40).mapToObj(index -> "w" + index).toArray(String[]::new));
+    var abandonedCounts = new ArrayList<Integer>();
+    JobRunner runner = fixture.jobRunner;
+    fixture.jobRunner =
+        (job, rate, handler, onComplete) -> {
+          abandonedCounts.add(job.abandonedCount());
+          return runner.startJob(job, rate, handler, onComplete);
+        };
     runLoad(Duration.ofSeconds(1));
     fixture.providers.setLatency(
         (_, request) ->
@@ -384,9 +413,7 @@ class WorkerTest {
     long abandonedCount = fixture.getCount(Counter.ABANDONED_JOBS);
     fixture.scheduler.advanceTime(Duration.ofSeconds(200));
 
-    assertThat(abandonedCount).isPositive();
-    assertThat(fixture.getCount(Counter.ABANDONED_JOBS))
-        .isEqualTo(abandonedCount)
-        .isLessThanOrEqualTo(2L * fixture.shard.getDirectory().getJobs().size());
+    assertThat(Collections.max(abandonedCounts)).isEqualTo(2);
+    assertThat(fixture.getCount(Counter.ABANDONED_JOBS)).isEqualTo(abandonedCount);
   }
 }
