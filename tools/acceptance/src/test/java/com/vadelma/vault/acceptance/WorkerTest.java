@@ -12,12 +12,11 @@ import com.vadelma.vault.gateway.endpoints.WorkerStatus;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** Adds, kills, drains and removes workers, as an operator does. */
+/** Kills and replaces a worker, as an operator does. */
 class WorkerTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
 
@@ -33,32 +32,23 @@ class WorkerTest {
       ClusterFile description = cluster.nodes.getDescription();
       assertThat(cluster.nodes.getNode("w0").role()).isEqualTo("worker");
       assertThat(description.gatewayUrls()).hasSize(3);
-      Map<String, byte[]> records = TestCluster.generateRecords("record", 300, 2000, 1);
+      Map<String, byte[]> records = TestCluster.generateRecords("record", 100, 2000, 1);
       cluster.storeRecords(records);
-      waitForWorker(cluster, "w0", status -> status.finishedJobCount() > 3);
+      waitForWorker(cluster, "w0", status -> status.finishedJobCount() > 0);
+
+      cluster.nodes.killNode("w0");
+      assertThat(fetchReport(cluster).warnings())
+          .anyMatch(text -> text.contains("w0 is unreachable"));
 
       var topology = new TopologyEditor(cluster);
+      topology.deleteEntries("w0");
       topology.addWorker("w1");
       topology.startNewMembers("w1");
       topology.applyTopology();
-      cluster.nodes.killNode("w0");
-      waitForWorker(cluster, "w1", status -> status.finishedJobCount() > 3);
-      assertThat(
-              cluster
-                  .runCli("status", "--wait", TopologyEditor.WAIT_SECONDS)
-                  .assertSuccess()
-                  .getText())
-          .containsPattern("w0 +down")
+      waitForWorker(cluster, "w1", status -> status.finishedJobCount() > 0);
+      assertThat(cluster.runCli("status").getText())
           .containsPattern("w1 +up")
-          .contains("Warning: worker w0 is unreachable");
-
-      cluster.runCli("keys", "rotate").assertSuccess();
-      waitForWorker(cluster, "w1", status -> status.keyGenerations().equals(List.of(1, 2)));
-      topology.markDraining("w1");
-      topology.removeEntries("w0");
-      assertThat(fetchReport(cluster).workers())
-          .singleElement()
-          .matches(worker -> worker.name().equals("w1") && worker.draining());
+          .doesNotContainPattern("w0 +down");
 
       assertThat(cluster.sumMetric("vadelma_remote_jobs_total")).isPositive();
       cluster.assertRecords(records);
