@@ -23,7 +23,7 @@ No limit, timing, workload or seed was changed, and no failed run was repeated.
 | Full pads, a PostgreSQL provider; with the warm successor | no-faults, paused-leader, provider-outage | |
 
 Not run to their end, for lack of time: clock-jumps, every-disk-in-turn, full-provider-disks, two-wiped-disks, mixed, rolled-back-provider, one-way-connections,
-lost-uncommitted-log, reopened-damaged-log, half-of-gateways-down, killed-zone and isolated-zone. shard-split cannot pass, since splits are refused.
+lost-uncommitted-log, reopened-damaged-log, half-of-gateways-down, killed-zone and isolated-zone. shard-split could not pass, since splits were refused then.
 rolled-back-provider is likely to fail because of the [open bug](bugs/N-provider-loss-stops-shard.md).
 
 **torn-tails** failed `REDUNDANCY_RETURNS`: three extents lacked a piece after 180 s. Its 71,962 calls break no rule, except that the aborted run has no final read-back.

@@ -68,3 +68,19 @@ A provider that keeps withholding and returning slots can still cause one such f
 ## Absence versions
 
 They are in one leader's memory, and a split ends them like a change of leader. A store that names one fails its condition, as [the API](../docs/http-api.md) says.
+
+## What was checked
+
+Seven guards were removed together, and the test of each failed: the three waits for a backup (results, freeze, activation), `CoverBacklog`, the answer without a log entry,
+the parent's withheld erasure evidence, and the child's exemption from the growth limit. The simulation's checkers detect five broken children and a parent that keeps records.
+The simulation does not check the contact with providers before a write in a split, because the split's own writes have no client.
+
+All real processes ran on three cores of a host that was 2.3 times slower than usual, so the times show only that the steps work.
+
+| Run | Result |
+| --- | --- |
+| 1 shard to 3, with 5,000 records of about 2 KB, seeded pads, 15 nodes and 50 operations a second | About 65 s; the second handover took 22 s, of which the scan's rate accounts for a calculated 5 s. No request failed, and all records were read back. The cores were saturated: fetches had a median of 200 ms. |
+| `ShardSplitTest` | Both tests passed, in 1,069 s. |
+| `ClusterGrowthTest` | Failed before its split: the request that adds two gateways timed out after 10 s. It was not repeated. |
+| The fault scenario shard-split | Not run. |
+| `SplitSimulationTest` | 13 seeds passed: 1 without faults, 6 with faults and 6 with a recovery. No longer run was made. |
