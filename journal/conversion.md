@@ -50,3 +50,6 @@ All 40,000 records of the benchmark had their expected versions afterwards.
 
 A full shard has not been converted. The model gives 71 KB for a record's copy and 55 KB for its fetch, so 470 GB with 4+2 stripes. The plan's 300 GB had no fetches.
 A comparison that reads whole arrays instead would save them.
+
+`server/migration/kill-test` ran once, on two shards of 1,500 records that release 0.4.0 had written. It sent SIGKILL at six steps and between two gateways'
+commits. The last run only committed, and every record had its expected version.
