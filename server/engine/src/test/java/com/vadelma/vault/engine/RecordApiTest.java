@@ -12,10 +12,13 @@ import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.commands.LoggedWrite;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -154,5 +157,27 @@ class RecordApiTest {
 
     checkBody(first.getFirst(), BODY);
     assertThat(second).containsExactly(new Outcome.NotFound());
+  }
+
+  @Test
+  void largeFetchIsAnsweredByTheFirstOverwrite() {
+    var fixture = new ShardFixture(PadFormat.SEED);
+    fixture.execute(createStore(1, generateBody(1, 6 << 20)));
+    byte[] body = generateBody(2, 6 << 20);
+    var outcomes = new ArrayList<Outcome>();
+    // The fetch arrives with the store's last part, when the first parts have left the cache.
+    fixture.proposalListener =
+        command -> {
+          if (command instanceof Command.AppendLog append
+              && append.writes().stream().anyMatch(LoggedWrite.Store.class::isInstance)) {
+            fixture.submit(createFetch(1), outcomes::add);
+          }
+        };
+
+    fixture.execute(createStore(1, body));
+    fixture.commitsEntries = false;
+    fixture.runUntil(() -> !outcomes.isEmpty());
+
+    checkBody(outcomes.getFirst(), body);
   }
 }

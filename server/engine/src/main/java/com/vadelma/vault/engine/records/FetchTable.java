@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A fetch returns a version that was current in applied state at some time between its arrival
  * and its answer, and the barrier shows that this state was not stale. A write that is applied
- * meanwhile makes the fetch start again, on blocks that are dirty and so cached.
+ * meanwhile answers the fetch from its own ciphertext, so that overwrites cannot starve it.
  */
 final class FetchTable {
   private static final Logger LOG = LoggerFactory.getLogger(FetchTable.class);
@@ -72,12 +72,26 @@ final class FetchTable {
     startFetch(pending);
   }
 
-  /** Must follow each applied command that has changed the record of {@code tag}. */
-  void onRecordChanged(RecordTag tag) {
+  /**
+   * Must follow each applied command that has changed the record of {@code tag}.
+   *
+   * @param store null for a delete
+   */
+  void onRecordChanged(RecordTag tag, @Nullable PendingStore store) {
     RecordRead read = reads.get(tag);
-    if (read != null) {
-      endRead(read);
-      read.waiters.stream().filter(waiter -> !waiter.isFinished()).forEach(this::startFetch);
+    if (read == null) {
+      return;
+    }
+    endRead(read);
+    RecordEntry entry = context.directory.findRecord(tag);
+    RecordRead loggedRead = null;
+    // The first blocks of a large store may have left the cache already.
+    if (store != null && entry != null && entry.version() == store.version) {
+      loggedRead = startRead(tag, entry, new byte[][] {store.encrypted.ciphertext()});
+    }
+    read.waiters.stream().filter(waiter -> !waiter.isFinished()).forEach(this::startFetch);
+    if (loggedRead != null) {
+      onBlockArrived(loggedRead);
     }
   }
 

@@ -279,7 +279,7 @@ final class StoreQueue implements WaitingWrites {
           largeBytes -= pending.isFinished() ? 0 : countLargeBytes(pending);
           // The answer may still time out while it waits for the backup.
           pending.onAbandoned = null;
-          writes.answerWrite(pending, result);
+          writes.answerWrite(pending, result, parts.get(index).store);
         }
       }
     }

@@ -13,6 +13,7 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.WriteEffect;
 import com.vadelma.vault.storage.backup.DirectoryBackup;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a store or delete may be proposed, and answers it with its applied result. */
 final class WriteProposer {
@@ -59,7 +60,7 @@ final class WriteProposer {
       absenceVersions.removeVersion(delete.tag());
       proposer.enqueueCommand(
           new Command.Delete(delete.tag(), delete.precondition(), delete.idempotencyKey()),
-          result -> answerWrite(pending, ((CommandResult.Deleted) result).result()));
+          result -> answerWrite(pending, ((CommandResult.Deleted) result).result(), null));
     }
   }
 
@@ -83,11 +84,11 @@ final class WriteProposer {
   }
 
   /** Must be called for each applied write in the order of the log, even after its timeout. */
-  void answerWrite(PendingOperation pending, Result result) {
+  void answerWrite(PendingOperation pending, Result result, @Nullable PendingStore store) {
     Outcome outcome = createOutcome(result);
     if (result.changesRecord()) {
       absenceVersions.removeVersion(pending.operation.tag());
-      fetches.onRecordChanged(pending.operation.tag());
+      fetches.onRecordChanged(pending.operation.tag(), store);
     }
     writeListener.accept((Operation.Write) pending.operation, result);
     pending.trace.enterStage(Stage.BACKUP, context.nanoTime());
