@@ -2,6 +2,7 @@ package com.vadelma.vault.common;
 
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +18,9 @@ import java.util.stream.Collectors;
  */
 public record Redundancy(int width, int nodeCount) {
   public static final int MAX_WIDTH = 8;
+
+  /** The oblivious engine's limit. Wider stripes would double the gets of a round. */
+  public static final int MAX_ARRAY_WIDTH = 4;
 
   /**
    * The stripe width by least number of machines. Each step but that to width 4 leaves a spare
@@ -35,14 +39,20 @@ public record Redundancy(int width, int nodeCount) {
    * extent stays within one {@link PeerGroup}, so the eligible one with the fewest machines
    * decides.
    */
-  public static Redundancy forStripes(List<StorageMember> activeNodes) {
+  public static Redundancy forStripes(List<StorageMember> activeNodes, Engine engine) {
     List<PeerGroup> groups = PeerGroup.listEligibleGroups(activeNodes);
     StorageKind kind = groups.isEmpty() ? StorageKind.NATIVE : groups.getFirst().getKind();
     long machineCount =
         groups.stream().mapToInt(group -> PeerGroup.countMachines(group.nodes())).min().orElse(0);
     boolean isNative = groups.stream().allMatch(group -> group.getKind() == StorageKind.NATIVE);
-    int width = isNative ? WIDTHS.floorEntry(machineCount).getValue() : 1;
+    int maxWidth = engine == Engine.OBLIVIOUS ? MAX_ARRAY_WIDTH : MAX_WIDTH;
+    int width = isNative ? Math.min(maxWidth, WIDTHS.floorEntry(machineCount).getValue()) : 1;
     return new Redundancy(width, kind.getReplicaCount(width));
+  }
+
+  /** Returns {@link #forStripes(List, Engine)} for the paged engine. */
+  public static Redundancy forStripes(List<StorageMember> activeNodes) {
+    return forStripes(activeNodes, Engine.PAGED);
   }
 
   /** Returns whether an extent on {@code activeNodes} has several copies on one machine. */

@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.directory.extents.Layout;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,9 +51,9 @@ public final class Placement {
     Collections.rotate(rings, -shard);
   }
 
-  /** Returns the data columns of new arrays. Wider stripes would double the gets of a round. */
+  /** Returns the data columns of new arrays. */
   public static int computeWidth(List<StorageMember> activeNodes) {
-    return Math.min(Layout.MAX_WIDTH, Redundancy.forStripes(activeNodes).width());
+    return Redundancy.forStripes(activeNodes, Engine.OBLIVIOUS).width();
   }
 
   boolean isOutdated() {
