@@ -12,6 +12,7 @@ import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.damage.LostArrayMonitor;
 import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.engine.failover.CopyMark;
+import com.vadelma.vault.engine.failover.LayoutCheckingRunner;
 import com.vadelma.vault.engine.failover.Refill;
 import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.engine.jobs.JobScheduler;
@@ -65,7 +66,8 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     permutations = new Permutations(context);
     damage = new DamageTracker(context, proposer, storage.getArrays(), cache);
     lostArrays = new LostArrayMonitor(context, storage, damage);
-    jobs = new JobScheduler(context, proposer, storage, jobRunner, damage, this);
+    var checkingRunner = new LayoutCheckingRunner(context, storage, jobRunner);
+    jobs = new JobScheduler(context, proposer, storage, checkingRunner, damage, this);
     log =
         new WriteAheadLog(
             context, barrier, proposer, storage, jobs, cache, records.getWaitingWrites());

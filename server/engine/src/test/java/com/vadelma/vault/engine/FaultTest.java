@@ -7,6 +7,7 @@ import static com.vadelma.vault.engine.ShardFixture.createStore;
 import static com.vadelma.vault.engine.ShardFixture.generateBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.protocol.Request;
@@ -57,6 +58,38 @@ class FaultTest {
 
     fixture.restartFromCheckpoint();
 
+    fixture.checkAllRecords();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSING", "SILENT"})
+  void serviceContinuesWithTwoNodesDownAndASpare(MemoryNode.Link link) {
+    var fixture = new ShardFixture(ShardSettings.DEFAULT.withObliviousEngine(PadFormat.SEED), 7, 1);
+    fixture.storeRecords(0, 3000, 1);
+
+    for (int provider = 0; provider < 4; provider++) {
+      listNodes(fixture, provider).subList(0, 2).forEach(node -> node.setLink(link));
+    }
+    fixture.scheduler.advanceTime(Duration.ofSeconds(3));
+
+    fixture.storeRecords(2000, 3000, 2);
+    fixture.checkAllRecords();
+  }
+
+  @Test
+  void twoOfSixNodesDownRefuseStoresUntilOneReturns() {
+    var fixture = new ShardFixture(PadFormat.SEED);
+    fixture.storeRecords(0, 100, 1);
+    listNodes(fixture, 1).subList(0, 2).forEach(node -> node.setLink(MemoryNode.Link.REFUSING));
+    fixture.scheduler.advanceTime(Duration.ofSeconds(3));
+
+    assertThat(fixture.execute(createStore(0, BODY)))
+        .isEqualTo(new Outcome.Refused(RefusalCause.PROVIDER_UNAVAILABLE));
+    assertThat(fixture.getStatus().leader().writeFaults().providers()).containsExactly(1);
+
+    listNodes(fixture, 1).getFirst().restart(true);
+    fixture.scheduler.advanceTime(Duration.ofSeconds(1));
+    fixture.storeRecords(100, 2000, 2);
     fixture.checkAllRecords();
   }
 

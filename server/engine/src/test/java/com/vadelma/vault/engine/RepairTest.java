@@ -127,6 +127,20 @@ class RepairTest {
   }
 
   @Test
+  void shardInUseRepairsAWipedNodeLongBeforeTheReplacementDelay() {
+    loadShard(6);
+    fixture.storeRecords(1500, 20_000, 2);
+
+    getNode(1, 0).restart(false);
+    for (int second = 0; second < 15; second++) {
+      fixture.execute(ShardFixture.createFetch(0));
+      advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertThat(countDegradedExtents()).isZero();
+  }
+
+  @Test
   void repairContinuesUnderTheNextLeader() {
     loadShard(6);
     getNode(0, 0).restart(false);

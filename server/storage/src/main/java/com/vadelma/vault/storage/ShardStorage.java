@@ -235,6 +235,18 @@ public final class ShardStorage {
     return durableCount >= table.getWriteQuorum(layout);
   }
 
+  /** Returns whether too few nodes of {@code array} are reachable, and a new layout has enough. */
+  public boolean needsOtherNodes(StoredArray array) {
+    Layout layout = array.layout();
+    long reachableCount =
+        layout.nodeIds().stream()
+            .map(table::findNode)
+            .filter(node -> node != null && node.isReachable())
+            .count();
+    return reachableCount < table.getWriteQuorum(layout)
+        && selectStripeLayout(array.provider()) != null;
+  }
+
   private static boolean isComplete(WriteReceipt receipt, int column) {
     return (receipt.layout().incompleteColumns() & 1 << column) == 0;
   }

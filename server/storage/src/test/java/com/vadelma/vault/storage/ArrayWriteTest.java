@@ -11,6 +11,8 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.storage.arrays.ArrayStore;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import com.vadelma.vault.storage.memory.MemoryNode.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,12 +82,68 @@ class ArrayWriteTest {
   }
 
   @Test
+  void nodeThatAnEarlierWriteHasAbandonedIsNotAwaitedAgain() {
+    ArrayStore store = ShardStorage.createArrayStore(fixture.createEnvironment());
+    StoredArray second = fixture.planArray(0, 64, StoredArray.SHARE_BYTES);
+    fixture.getNode(array, 2).setLink(Link.SILENT);
+    var firstWrite = fixture.startWrite(store, array);
+    fixture.runUntil(() -> firstWrite.isComplete);
+
+    var secondWrite = fixture.startWrite(store, second);
+
+    assertThat(fixture.runUntil(() -> secondWrite.isComplete)).isLessThan(50);
+  }
+
+  @Test
   void nodeThatIsAlwaysSlowIsAbandoned() {
     int slowNodeId = array.layout().nodeIds().getFirst();
     fixture.providers.setLatency((node, _) -> node.id() == slowNodeId ? 600_000_000 : 1_000_000);
     var write = startWrite();
     assertThat(fixture.runUntil(() -> write.isComplete)).isLessThan(800);
     assertThat(write.receipt.layout().incompleteColumns()).isEqualTo(1);
+  }
+
+  @Test
+  void slowNodeIsAwaitedLongerWhileItsPeersAreSlowToo() {
+    int slowNodeId = array.layout().nodeIds().getFirst();
+    fixture.providers.setLatency(
+        (node, _) -> node.id() == slowNodeId ? 1_100_000_000 : 700_000_000);
+
+    assertThat(fixture.writeArray(array).layout().incompleteColumns()).isZero();
+  }
+
+  @Test
+  void putsThatQueueBehindEarlierOnesDoNotTimeOut() {
+    var freeNanosByNodeId = new HashMap<Integer, Long>();
+    fixture.providers.setLatency(
+        (node, request) -> {
+          long nowNanos = fixture.scheduler.nanoTime();
+          if (!(request instanceof Request.Put put)) {
+            return 1_000_000;
+          }
+          // Each node writes 1.25 MB/s.
+          long startNanos = Math.max(nowNanos, freeNanosByNodeId.getOrDefault(node.id(), 0L));
+          freeNanosByNodeId.put(node.id(), startNanos + put.shares().length * 800L);
+          return freeNanosByNodeId.get(node.id()) - nowNanos;
+        });
+    var writes = new ArrayList<StorageFixture.Write>();
+    for (int count = 0; count < 4; count++) {
+      StoredArray planned = fixture.planArray(0, 4 * CHUNK_SLOTS, StoredArray.SHARE_BYTES);
+      writes.add(fixture.startWrite(fixture.storage.getArrays(), planned));
+    }
+
+    fixture.runUntil(() -> writes.stream().allMatch(write -> write.isComplete));
+
+    assertThat(writes).allMatch(write -> write.receipt != null);
+  }
+
+  @Test
+  void timeoutsAdaptToALatencyAboveThem() {
+    fixture.providers.setLatency(
+        (_, request) -> request instanceof Request.Put ? 5_000_000_000L : 1_000_000);
+
+    assertThat(fixture.writeArray(fixture.planArray(0, 64, StoredArray.SEED_BYTES))).isNull();
+    assertThat(fixture.writeArray(fixture.planArray(0, 64, StoredArray.SEED_BYTES))).isNotNull();
   }
 
   @Test

@@ -369,10 +369,13 @@ public final class JobScheduler {
     if (attempt.receipts.stream().allMatch(storage::isDurable)) {
       return true;
     }
-    if (attempt.state == State.WRITTEN) {
+    // Without a layout the job cannot run again, and its nodes may only be slow.
+    if (attempt.state == State.WRITTEN
+        || storage.selectStripeLayout(attempt.job.provider()) == null) {
       attempt.enterState(State.UNVERIFIED, context.nanoTime());
     }
-    if (context.nanoTime() - attempt.enteredStateNanos < DURABILITY_TIMEOUT_NANOS) {
+    if (context.nanoTime() - attempt.enteredStateNanos < DURABILITY_TIMEOUT_NANOS
+        && !storage.needsOtherNodes(attempt.arrays.getFirst())) {
       schedulePoll(RECHECK_NANOS);
     } else {
       failJob(attempt, "nodes that hold its output have restarted or do not reply");

@@ -27,7 +27,12 @@ public final class RefreshScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(RefreshScheduler.class);
   private static final long CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
-  /** On a shard in use, scheduled jobs replace most extents that lack a piece without a repair. */
+  /**
+   * How long a node that replies may lack pieces. On a shard in use, scheduled jobs replace the
+   * short-lived extents meanwhile, and nodes that return together share one repair.
+   */
+  private static final long BUSY_LACKING_NANOS = SECONDS.toNanos(5);
+
   private static final long IDLE_LACKING_NANOS = SECONDS.toNanos(1);
 
   private final LeaderContext context;
@@ -85,7 +90,7 @@ public final class RefreshScheduler {
       mayReleaseKeptExtents = false;
       proposeRefresh("damaged slots that have returned");
     } else {
-      long lackingNanos = isInUse.getAsBoolean() ? replacementNanos : IDLE_LACKING_NANOS;
+      long lackingNanos = isInUse.getAsBoolean() ? BUSY_LACKING_NANOS : IDLE_LACKING_NANOS;
       proposeRepair(repairs.takeDueExtents(replacementNanos, lackingNanos));
     }
   }

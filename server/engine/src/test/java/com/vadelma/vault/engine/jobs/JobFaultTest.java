@@ -164,6 +164,25 @@ class JobFaultTest {
     workload.verifyAllBlocks();
   }
 
+  @Test
+  void writtenJobWaitsForNodesThatAreSilentForSomeSeconds() {
+    nodes.forEach(node -> node.setRejectedRequests(Request.GetSlots.class::isInstance));
+    startJob();
+    workload.takeRoundsUntil(() -> findPadJob() != null);
+    List<MemoryNode> silentNodes = fixture.listNodes(findPadJob().provider()).subList(0, 2);
+    fixture.advanceTime(Duration.ofMillis(200));
+
+    silentNodes.forEach(node -> node.setLink(MemoryNode.Link.SILENT));
+    fixture.advanceTime(Duration.ofSeconds(3));
+    nodes.forEach(node -> node.setRejectedRequests(_ -> false));
+    fixture.advanceTime(Duration.ofSeconds(3));
+    silentNodes.forEach(node -> node.setLink(MemoryNode.Link.UP));
+    fixture.finishAllJobs();
+
+    assertThat(fixture.listCommands(Command.RetryJob.class)).isEmpty();
+    workload.verifyAllBlocks();
+  }
+
   private PlannedJob findPadJob() {
     return fixture.directory.getJobs().stream()
         .filter(other -> other.provider() != CLOSING_PROVIDER)

@@ -19,6 +19,8 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Streams one array to its nodes, in chunks of whole stripes with one put per column.
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * total time.
  */
 final class ArrayWrite implements ArrayStore.Transfer {
+  private static final Logger LOG = LoggerFactory.getLogger(ArrayWrite.class);
+
   static final int MAX_PUT_BYTES = 512 << 10;
   static final int MAX_PUTS_IN_FLIGHT = 4;
 
@@ -38,6 +42,9 @@ final class ArrayWrite implements ArrayStore.Transfer {
 
   /** Outlasts three pauses of 200 ms. */
   static final long MAX_STRAGGLER_NANOS = MILLISECONDS.toNanos(750);
+
+  /** The wait grows by this multiple of the other nodes' latency, since load slows all of them. */
+  private static final int PEER_LATENCY_MULTIPLE = 4;
 
   /** Lets a node that has just returned complete its column. */
   private static final long MAX_UNREACHABLE_STRAGGLER_NANOS = MILLISECONDS.toNanos(20);
@@ -116,6 +123,11 @@ final class ArrayWrite implements ArrayStore.Transfer {
     setStraggler(hasStraggler ? Integer.numberOfTrailingZeros(awaitedColumns) : NO_STRAGGLER);
     if (columns.hasLostQuorum()) {
       cancel();
+      LOG.warn(
+          "Shard {}: an array for provider {} missed its write quorum; the last failed put: {}",
+          table.getEnvironment().shard(),
+          array.provider(),
+          columns.describeLastFailure());
       onComplete.accept(null);
     } else if (awaitedColumns == 0 && hasMoreStripes) {
       pacer.scheduleChunk();
@@ -137,8 +149,14 @@ final class ArrayWrite implements ArrayStore.Transfer {
     stragglerSinceNanos = nowNanos;
     if (column != NO_STRAGGLER) {
       StorageNode node = table.findNode(layout, column);
-      boolean isDown = node == null || node.hasRecentlyLostRequest(nowNanos);
-      long limitNanos = isDown ? MAX_UNREACHABLE_STRAGGLER_NANOS : MAX_STRAGGLER_NANOS;
+      long maxNanos =
+          MAX_STRAGGLER_NANOS + PEER_LATENCY_MULTIPLE * columns.getMedianLatencyNanos(column);
+      // Otherwise each new write would wait for a silent node until its first request times out.
+      boolean isDown =
+          node == null
+              || node.hasRecentlyLostRequest(nowNanos)
+              || node.getBulkSilenceNanos(nowNanos) > maxNanos;
+      long limitNanos = isDown ? MAX_UNREACHABLE_STRAGGLER_NANOS : maxNanos;
       table.schedule(limitNanos - straggledNanos[column], () -> abandonStraggler(column, nowNanos));
     }
   }

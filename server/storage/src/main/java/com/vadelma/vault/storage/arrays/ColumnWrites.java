@@ -6,6 +6,7 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.StorageNode;
+import java.util.stream.IntStream;
 
 /**
  * Sends the puts of one write, and counts their acknowledgements by column. A column is
@@ -23,6 +24,7 @@ final class ColumnWrites {
   private final long[] incarnations;
   private int liveColumns;
   private int columnsWithIncarnation;
+  private String lastFailure = "a node has left the cluster";
 
   ColumnWrites(NodeTable table, int provider, Layout layout, Runnable onResponse) {
     this.table = table;
@@ -53,6 +55,22 @@ final class ColumnWrites {
     return columns & liveColumns;
   }
 
+  String describeLastFailure() {
+    return lastFailure;
+  }
+
+  /** Returns the median of the other live columns' peak latencies, of which there must be one. */
+  long getMedianLatencyNanos(int excludedColumn) {
+    long[] latencies =
+        IntStream.range(0, outstandingCounts.length)
+            .filter(column -> column != excludedColumn && (liveColumns & 1 << column) != 0)
+            .mapToObj(column -> table.findNode(layout, column))
+            .mapToLong(node -> node == null ? 0 : node.getBulkLatencyNanos(table.nanoTime()))
+            .sorted()
+            .toArray();
+    return latencies[(latencies.length - 1) / 2];
+  }
+
   void abandonColumn(int column) {
     liveColumns &= ~(1 << column);
   }
@@ -64,10 +82,10 @@ final class ColumnWrites {
       return;
     }
     outstandingCounts[column]++;
-    table.sendPut(node, put, response -> handleResponse(column, response));
+    table.sendPut(node, put, response -> handleResponse(column, node, response));
   }
 
-  private void handleResponse(int column, Response response) {
+  private void handleResponse(int column, StorageNode node, Response response) {
     outstandingCounts[column]--;
     // A node that restarted between two puts may have lost the first one.
     if (response instanceof Response.Done done
@@ -77,6 +95,14 @@ final class ColumnWrites {
       incarnations[column] = done.state().incarnation();
     } else {
       abandonColumn(column);
+      // A rejection's text is the provider's own, so it is not repeated.
+      String cause =
+          switch (response) {
+            case Response.Unreachable unreachable -> unreachable.reason();
+            case Response.Done _ -> "restarted";
+            default -> "rejected";
+          };
+      lastFailure = node.getMember().name() + ", " + cause;
     }
     onResponse.run();
   }

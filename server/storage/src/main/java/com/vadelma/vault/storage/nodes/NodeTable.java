@@ -36,6 +36,12 @@ public final class NodeTable {
   /** Timeouts grow with size, so that a large transfer succeeds on a link of 1 MB/s. */
   private static final long TIMEOUT_NANOS_PER_BYTE = 1000;
 
+  /** No node can hold more unanswered bytes, since its connection refuses further requests. */
+  private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+  /** A bulk timeout grows by this multiple of the node's latency. A retry would add to its load. */
+  private static final int BULK_LATENCY_MULTIPLE = 2;
+
   /** Follows the nodes of a leader. */
   public interface Listener {
     /** Returns the value that {@link #onNodeReplied} receives for a request that is sent now. */
@@ -185,8 +191,8 @@ public final class NodeTable {
     if (request instanceof Request.Put put) {
       sendPut(node, BufferPut.wrapPut(put), callback);
     } else if (!isStopped) {
-      var call = new Call(node, TrafficClass.of(request), null, callback);
-      environment.transport().send(node.member, request, call.getTimeout(payloadBytes), call);
+      var call = new Call(node, TrafficClass.of(request), null, payloadBytes, callback);
+      environment.transport().send(node.member, request, call.timeoutNanos, call);
     }
   }
 
@@ -195,9 +201,8 @@ public final class NodeTable {
     if (!isStopped) {
       boolean isInteractive = put.stream() == Request.Put.Stream.LOG;
       TrafficClass trafficClass = isInteractive ? TrafficClass.INTERACTIVE : TrafficClass.BULK;
-      var call = new Call(node, trafficClass, put.stream(), callback);
-      long timeoutNanos = call.getTimeout(put.items().readableBytes());
-      environment.transport().sendPut(node.member, put, timeoutNanos, call);
+      var call = new Call(node, trafficClass, put.stream(), put.items().readableBytes(), callback);
+      environment.transport().sendPut(node.member, put, call.timeoutNanos, call);
     }
   }
 
@@ -240,6 +245,8 @@ public final class NodeTable {
     private final StorageNode node;
     private final boolean isInteractive;
     private final Request.Put.@Nullable Stream putStream;
+    private final int payloadBytes;
+    private final long timeoutNanos;
     private final Consumer<Response> callback;
     private final long ticket = listener == null ? 0 : listener.getTicket();
     private final long sentNanos = nanoTime();
@@ -249,19 +256,40 @@ public final class NodeTable {
         StorageNode node,
         TrafficClass trafficClass,
         Request.Put.@Nullable Stream putStream,
+        int payloadBytes,
         Consumer<Response> callback) {
       this.node = node;
       this.putStream = putStream;
+      this.payloadBytes = payloadBytes;
       this.callback = callback;
       isInteractive = trafficClass == TrafficClass.INTERACTIVE;
       if (isInteractive && node.awaitedRequestCount++ == 0) {
         node.awaitedSinceNanos = sentNanos;
       }
+      if (!isInteractive && node.unansweredBulkCount++ == 0) {
+        node.bulkSilentSinceNanos = sentNanos;
+      }
+      node.unansweredBulkBytes += isInteractive ? 0 : payloadBytes;
+      timeoutNanos =
+          isInteractive
+              ? INTERACTIVE_TIMEOUT_NANOS + payloadBytes * TIMEOUT_NANOS_PER_BYTE
+              : BULK_TIMEOUT_NANOS
+                  + Math.min(node.unansweredBulkBytes, MAX_BACKLOG_BYTES) * TIMEOUT_NANOS_PER_BYTE
+                  + BULK_LATENCY_MULTIPLE * node.getBulkLatencyNanos(sentNanos);
     }
 
-    long getTimeout(int payloadBytes) {
-      return (isInteractive ? INTERACTIVE_TIMEOUT_NANOS : BULK_TIMEOUT_NANOS)
-          + payloadBytes * TIMEOUT_NANOS_PER_BYTE;
+    /** A put that has timed out counts too, or a latency above the timeout would stay unknown. */
+    private void recordBulkResponse(Response received) {
+      node.unansweredBulkCount--;
+      node.unansweredBulkBytes -= payloadBytes;
+      long nowNanos = nanoTime();
+      if (received instanceof Response.Reply) {
+        node.bulkSilentSinceNanos = nowNanos;
+      }
+      if (received instanceof Response.Reply
+          || (putStream != null && nowNanos - sentNanos >= BULK_TIMEOUT_NANOS)) {
+        node.bulkLatency.recordLatency(nowNanos - sentNanos, nowNanos);
+      }
     }
 
     @Override
@@ -291,7 +319,11 @@ public final class NodeTable {
     }
 
     private void handleResponse(Response received) {
-      node.awaitedRequestCount -= isInteractive ? 1 : 0;
+      if (isInteractive) {
+        node.awaitedRequestCount--;
+      } else {
+        recordBulkResponse(received);
+      }
       if (received instanceof Response.Reply reply) {
         recordReply(node, reply.state());
         if (isInteractive) {

@@ -45,6 +45,13 @@ public final class StorageNode {
   /** Meaningless while the node is verified. */
   long unverifiedSinceNanos;
 
+  // The unanswered requests of TrafficClass.BULK, and since when no reply has come for them.
+  int unansweredBulkCount;
+  long unansweredBulkBytes;
+  long bulkSilentSinceNanos;
+
+  final PeakLatency bulkLatency = new PeakLatency();
+
   private long lastGetNumber;
 
   // By traffic class, the highest numbers of a get that became late, and of one that has ended.
@@ -81,6 +88,16 @@ public final class StorageNode {
   /** Returns whether the node is unreachable by evidence that is at most a few seconds old. */
   public boolean hasRecentlyLostRequest(long nowNanos) {
     return !isReachable && nowNanos - lastLossNanos < RECENT_LOSS_NANOS;
+  }
+
+  /** Returns the longest recent round trip of a bulk request, which shows the node's load. */
+  public long getBulkLatencyNanos(long nowNanos) {
+    return bulkLatency.getNanos(nowNanos);
+  }
+
+  /** Returns for how long bulk requests have been waiting without any reply. */
+  public long getBulkSilenceNanos(long nowNanos) {
+    return unansweredBulkCount == 0 ? 0 : nowNanos - bulkSilentSinceNanos;
   }
 
   /** Returns whether the present incarnation's extents were compared with the directory. */
