@@ -76,11 +76,6 @@ public record Redundancy(int width, int nodeCount) {
         .toArray();
   }
 
-  /** Returns the redundancy with the same parity and at most {@code maxWidth} data pieces. */
-  public Redundancy limitWidth(int maxWidth) {
-    return width <= maxWidth ? this : new Redundancy(maxWidth, nodeCount - width + maxWidth);
-  }
-
   /** Returns how many nodes must sync a write, so that it survives the loss of any one. */
   public int getWriteQuorum() {
     return width > 1 ? width + 1 : nodeCount / 2 + 1;

@@ -3,7 +3,7 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Redundancy;
-import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.gateway.endpoints.WorkerStatus;
 import com.vadelma.vault.shard.api.EngineStatus;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
@@ -169,8 +169,7 @@ public record ClusterReport(
   /** Returns the redundancy of the new extents of {@code shards} on {@code activeNodes}. */
   static Redundancy selectRedundancy(List<ShardReport> shards, List<StorageMember> activeNodes) {
     boolean isOblivious = shards.stream().anyMatch(shard -> shard.engine() != null);
-    return Redundancy.forStripes(activeNodes)
-        .limitWidth(isOblivious ? Layout.MAX_WIDTH : Redundancy.MAX_WIDTH);
+    return Redundancy.forStripes(activeNodes, isOblivious ? Engine.OBLIVIOUS : Engine.PAGED);
   }
 
   List<GatewayReport> listVoters() {
