@@ -37,6 +37,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Continuing without bad slots](damaged-slots.md)
 - [The warm successor of the oblivious engine](warm-successor.md)
 - [Converting paged clusters](conversion.md)
+- [Timeouts of bulk transfers, and two nodes down](engine-timeouts.md)
 
 ## What providers learn
 
