@@ -6,6 +6,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ProviderDelays;
 import com.vadelma.vault.consensus.comparison.Delay;
@@ -163,12 +164,12 @@ public final class ProviderProber implements ProviderDelays, AutoCloseable {
   private List<StorageMember> selectProbedNodes(List<StorageMember> nodes) {
     return nodes.stream()
         .filter(node -> !getState(node).isSilent)
-        .limit(Redundancy.forStripes(nodes).nodeCount())
+        .limit(Redundancy.forStripes(nodes, Engine.OBLIVIOUS).nodeCount())
         .toList();
   }
 
   static int computeWriteQuorum(List<StorageMember> nodes) {
-    return Math.min(Redundancy.forStripes(nodes).getWriteQuorum(), nodes.size());
+    return Math.min(Redundancy.forStripes(nodes, Engine.OBLIVIOUS).getWriteQuorum(), nodes.size());
   }
 
   private void probeNode(StorageMember node) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ProviderDelays.PutReport;
 import com.vadelma.vault.consensus.comparison.Delay;
@@ -225,7 +226,7 @@ public final class PutProber {
         .filter(
             node -> {
               List<StorageMember> active = current.listActiveNodes(node.provider());
-              Redundancy redundancy = Redundancy.forStripes(active);
+              Redundancy redundancy = Redundancy.forStripes(active, Engine.OBLIVIOUS);
               return active.stream().filter(other -> nodeIds.contains(other.id())).count()
                   > redundancy.nodeCount() - redundancy.getWriteQuorum();
             })
