@@ -1,5 +1,8 @@
 package com.vadelma.vault.common;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
@@ -14,12 +17,27 @@ public final class DescriptorBudget {
   private static final UnixOperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
 
+  /** Clients keep this part of the limit whatever is reserved, so that an operator can connect. */
+  private static final int MIN_CLIENT_SHARE_DIVISOR = 16;
+
+  private static final List<LongSupplier> RESERVATIONS = new CopyOnWriteArrayList<>();
+
   private DescriptorBudget() {}
 
-  /** Reserves half of the descriptors, up to 8,192, for everything else. */
+  /** Withholds {@code descriptorCount} descriptors from clients until the result is closed. */
+  public static AutoCloseable reserveDescriptors(LongSupplier descriptorCount) {
+    RESERVATIONS.add(descriptorCount);
+    return () -> RESERVATIONS.remove(descriptorCount);
+  }
+
+  /** Leaves the reservations, and half of the descriptors, up to 8,192, for everything else. */
   public static long getMaxClientConnections() {
     long limit = SYSTEM.getMaxFileDescriptorCount();
-    return Math.min(MAX_CLIENT_CONNECTIONS, limit - Math.min(limit / 2, MAX_RESERVED_DESCRIPTORS));
+    long reservedCount =
+        Math.min(limit / 2, MAX_RESERVED_DESCRIPTORS)
+            + RESERVATIONS.stream().mapToLong(LongSupplier::getAsLong).sum();
+    return Math.min(
+        MAX_CLIENT_CONNECTIONS, Math.max(limit / MIN_CLIENT_SHARE_DIVISOR, limit - reservedCount));
   }
 
   /** Returns how many connections to one port for other gateways may be unauthenticated. */

@@ -1,5 +1,7 @@
 package com.vadelma.vault.gateway;
 
+import com.vadelma.vault.protocol.TrafficClass;
+import com.vadelma.vault.common.DescriptorBudget;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.engine.EngineEnvironment;
@@ -89,6 +91,11 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
   }
 
   private StorageTransport openTransport(EventLoop loop, Scheduler scheduler, Resources resources) {
+    // These connections grow with shards times nodes, and some open only when this gateway leads.
+    int classCount = TrafficClass.values().length;
+    resources.add(
+        DescriptorBudget.reserveDescriptors(
+            () -> (long) classCount * documents.getMembership().get().nodes().size()));
     return services.openTransport(
         resources.add(new NettyStorageTransport(loop, frontEnd.getTls())), scheduler);
   }
