@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.probes;
 
+import com.vadelma.vault.storage.memory.MemoryProviders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +37,7 @@ class ProviderProberTest implements Scheduler {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
-  private final Membership membership =
+  private Membership membership =
       new Membership(
           1,
           List.of(),
@@ -149,6 +150,14 @@ class ProviderProberTest implements Scheduler {
     runMillis(60_000);
     assertThat(leader.probedIds).hasSize(24).isEqualTo(follower.probedIds);
     assertThat(leader.putCount + follower.putCount).isZero();
+  }
+
+  @Test
+  void fiveOfElevenMachinesAreAWriteQuorum() {
+    membership = MemoryProviders.createMembership(11);
+    leader.isLost = (id, _) -> id <= 6;
+    runMillis(6000);
+    assertThat(leader.prober.getUnreachableProviders()).isEmpty();
   }
 
   @Test
