@@ -1,10 +1,10 @@
 package com.vadelma.vault.common;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 
 /**
  * Divides a gateway's file descriptors, so that its logs and its links to other nodes always have

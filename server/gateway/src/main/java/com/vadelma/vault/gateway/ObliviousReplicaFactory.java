@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway;
 
-import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.common.DescriptorBudget;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Scheduler;
@@ -11,6 +10,7 @@ import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.migration.converter.PagedExtentDeleter;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.protocol.TrafficClass;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 

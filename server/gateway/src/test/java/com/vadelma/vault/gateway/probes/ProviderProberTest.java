@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway.probes;
 
-import com.vadelma.vault.storage.memory.MemoryProviders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import com.vadelma.vault.consensus.comparison.Delay;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.storage.memory.MemoryProviders;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
