@@ -4,7 +4,8 @@
 [the guarantees](../docs/guarantees.md), and then checked recorded histories of real processes against them.
 
 **Result.** No history had a lost write, a wrong or stale answer, a refused write that took effect, or a node that exited by itself.
-One promise does not hold, two runs missed limits on recovery time, and 13 of the 30 scenarios did not run to their end.
+In the first runs one promise did not hold, two runs missed limits on recovery time, and 13 of the 30 scenarios did not run to their end.
+[The last section](#the-suite-with-the-layouts-of-ci) has the later runs with stripes.
 
 ## Conditions
 
@@ -84,3 +85,28 @@ They show that each request works with the right bytes. They are no measure of e
 | Batch get of 256 | 369 | 99 |
 | Delete | 157 | 99 |
 | `cluster start` of 15 nodes, once | 50,700 | 66,700 |
+
+## The suite with the layouts of CI
+
+`vadelma verify faults --seed=1 --records=400 --set engine=oblivious`, with full pads and 4+2 stripes on six nodes per provider, and three nodes for the zones. One cluster at a time had six cores,
+which builds and unit tests shared, on a host that ran about 2.3 times slower than usual. A gateway took up to 37 s to start, which is most of each time below.
+No limit, timing, workload or seed was changed. All runs had [timeouts that follow load](engine-timeouts.md).
+
+| Run | Passed, with the seconds from the faults' end to full redundancy | Failed |
+| --- | --- | --- |
+| 1 | paused-leader 8, isolated-leader 4, provider-outage 32, torn-tails 78, wiped-disks 66, old-disk-election 44, full-provider-disks 10, cluster-restart 125, two-wiped-disks 54 | |
+| 2, with damage recorded per extent | no-faults 5, kill-replicas 61, pause-replicas 14, one-way-partitions 4, clock-jumps 56, rolled-back-disks 57, flipped-bits 55, full-gateway-disks 35 | connection-flood |
+| 3, the same code | every-disk-in-turn 3, mixed 36 | |
+| 4, with reserved descriptors, workers and the comparison of gateways | rolled-back-provider 4, connection-flood 38, one-way-connections 2, lost-uncommitted-log 5, reopened-damaged-log 10 | |
+| 5, the same code | | gateway-provider-cut |
+| 6, the same code | killed-zone 66, isolated-zone 4 | |
+
+**connection-flood** halted the gateway with "Too many open files". Clients may take half of the descriptors, and the other half was assumed to cover everything else. Each replica and job thread of this engine has its own
+connections to every node, so an idle gateway of this cluster held about 500 of 1,024. With three nodes per provider it had fitted. Those connections now have a reservation of their own.
+Run 4 holds the scenarios that run 2 did not reach, so their random draws differ from those of CI's list.
+
+**gateway-provider-cut** had 5 refusals among 134 calls, where 1% is allowed after 3 s. The cut leader handed over after 1.7 s, but its successor refused stores as `overloaded` for at least 3 s more.
+Five test JVMs were using the same cores, and the cluster answered only 27 calls a second. The likely cause, which was not confirmed: a new leader acknowledges no store before it has written the pads of a log extent,
+which are 19 MB with parity, and it writes two extents at once.
+
+One of the simulation's fixed seeds failed `MAKES_PROGRESS` with the new timeouts on the old table of damaged slots, with slots that were lost for good. That was not traced, since the table was replaced for that kind of stall. The seed passes on the new one.
