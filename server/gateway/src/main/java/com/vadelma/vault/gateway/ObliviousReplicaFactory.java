@@ -5,6 +5,7 @@ import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.engine.EngineEnvironment;
 import com.vadelma.vault.engine.ObliviousShard;
+import com.vadelma.vault.engine.jobs.LocalJobRunner;
 import com.vadelma.vault.engine.workers.RemoteJobRunner;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.migration.converter.PagedExtentDeleter;
@@ -13,6 +14,7 @@ import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.protocol.TrafficClass;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Creates replicas of the oblivious engine. Each shard's event loop owns its sockets, so a round
@@ -54,12 +56,14 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
   public Replica createReplica(int shard, Resources resources) {
     EventLoop loop = resources.addSocketLoop("shard" + shard);
     Scheduler scheduler = services.taskMetrics().timeTasks(new EventLoopScheduler(loop));
+    LocalJobRunner localRunner = jobs.threads().createRunner(shard, documents.getKeyring());
+    forgetRetiredKeysPeriodically(localRunner, scheduler);
     var jobRunner =
         new RemoteJobRunner(
             shard,
             new SecureRandom().nextLong(),
             scheduler,
-            jobs.threads().createRunner(shard, documents.getKeyring()),
+            localRunner,
             new RemoteJobRunner.Environment(
                 frontEnd.getJobLinks(),
                 documents.getKeyring(),
@@ -88,6 +92,13 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
     // The job threads outlive the replica, so its jobs must be cancelled before its thread ends.
     resources.add(() -> scheduler.execute(replica::stopLeading));
     return new Replica(replica, scheduler);
+  }
+
+  /** A replica that has stopped leading runs no further job, whose end would drop those keys. */
+  private static void forgetRetiredKeysPeriodically(LocalJobRunner runner, Scheduler scheduler) {
+    runner.forgetRetiredKeys();
+    scheduler.schedule(
+        TimeUnit.SECONDS.toNanos(1), () -> forgetRetiredKeysPeriodically(runner, scheduler));
   }
 
   private StorageTransport openTransport(EventLoop loop, Scheduler scheduler, Resources resources) {

@@ -59,4 +59,11 @@ public final class LocalJobRunner implements JobRunner {
     job.start();
     return job;
   }
+
+  /** Makes each thread drop its ciphers of retired key generations. Any thread may call it. */
+  public void forgetRetiredKeys() {
+    for (Worker worker : workers) {
+      worker.environment().scheduler().execute(worker.arrays()::forgetRetiredKeys);
+    }
+  }
 }

@@ -98,4 +98,7 @@ public interface ArrayStore {
 
   /** Overwrites the last values that were sealed or opened. No sink or source may call it. */
   default void eraseBuffers() {}
+
+  /** Drops the ciphers of retired key generations, which an unused store would keep. */
+  default void forgetRetiredKeys() {}
 }

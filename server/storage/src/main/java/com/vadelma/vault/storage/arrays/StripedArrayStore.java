@@ -89,4 +89,9 @@ public final class StripedArrayStore implements ArrayStore {
     context.table.refreshMembership();
     context.keys.forgetRetiredKeys();
   }
+
+  @Override
+  public void forgetRetiredKeys() {
+    context.keys.forgetRetiredKeys();
+  }
 }
