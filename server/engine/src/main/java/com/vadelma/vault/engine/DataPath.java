@@ -98,10 +98,8 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
   }
 
   /** Starts whatever work the last events have made possible. */
-  void poll(boolean hasRequests) {
-    if (hasRequests) {
-      clock.recordRequest();
-    }
+  void poll(long arrivalCount, boolean hasRequests) {
+    clock.recordRequests(arrivalCount, hasRequests);
     // Without requests, faults must not cause writes, so lost pads are not replaced.
     if (clock.isInUse() || !hasPreparedLog) {
       hasPreparedLog |= log.prepareExtents();

@@ -297,7 +297,7 @@ final class Leader implements RecordImporter {
       }
       boolean hasRequests = tracker.size() > 0;
       barrier.releaseWaiters();
-      dataPath.poll(hasRequests);
+      dataPath.poll(tracker.getArrivalCount(), hasRequests);
     } else if (proposer.hasQueuedWork()) {
       proposer.expediteLogEntry();
     }

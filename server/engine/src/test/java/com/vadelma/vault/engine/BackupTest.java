@@ -69,28 +69,31 @@ class BackupTest {
   @ParameterizedTest(name = "provider {0}")
   @ValueSource(ints = {0, 1, 2, 3})
   void committedDeleteIsAnsweredAlthoughAProviderFallsSilent(int provider) {
-    int recordCount = 16;
-    fixture.storeRecords(0, recordCount, 1);
-    // The closing provider rotates with the batches. The deletes go on until it is the silent one.
-    int id = 0;
-    for (;
-        id < 4 || (id < recordCount && fixture.getCount(Counter.BACKUP_FALLBACK_BATCHES) == 0);
-        id++) {
-      backup.advanceMillis(12_000 + 50 * id);
-      fixture.execute(createFetch(0));
-      backup.advanceMillis(50 * id);
-      fixture.proposalListener =
-          command -> {
-            if (command instanceof Command.Delete) {
-              backup.listNodes(provider).forEach(node -> node.setLink(Link.SILENT));
-            }
-          };
-      assertThat(fixture.execute(BackupFixture.createDelete(id)))
-          .isInstanceOf(Outcome.Deleted.class);
-      backup.listNodes(provider).forEach(node -> node.setLink(Link.UP));
+    // The closing provider rotates with the batches, of which each tick of 50 ms has one. So in one
+    // of four otherwise equal runs, the delete falls on the silent provider.
+    long fallbackCount = 0;
+    for (int tickCount = 0; tickCount < 4; tickCount++) {
+      fallbackCount += new BackupTest().deleteWhileProviderFallsSilent(provider, tickCount);
     }
-    assertThat(fixture.getCount(Counter.BACKUP_FALLBACK_BATCHES)).isPositive();
-    assertThat(backup.recover().state().directory().getRecordCount()).isEqualTo(recordCount - id);
+    assertThat(fallbackCount).isPositive();
+  }
+
+  /** Returns the count of fallback batches. */
+  private long deleteWhileProviderFallsSilent(int provider, int tickCount) {
+    fixture.storeRecords(0, 1, 1);
+    backup.advanceMillis(12_000);
+    fixture.execute(createFetch(0));
+    backup.advanceMillis(50 * (1 + tickCount));
+    fixture.proposalListener =
+        command -> {
+          if (command instanceof Command.Delete) {
+            backup.listNodes(provider).forEach(node -> node.setLink(Link.SILENT));
+          }
+        };
+    assertThat(fixture.execute(BackupFixture.createDelete(0))).isInstanceOf(Outcome.Deleted.class);
+    backup.listNodes(provider).forEach(node -> node.setLink(Link.UP));
+    assertThat(backup.recover().state().directory().getRecordCount()).isZero();
+    return fixture.getCount(Counter.BACKUP_FALLBACK_BATCHES);
   }
 
   @Test

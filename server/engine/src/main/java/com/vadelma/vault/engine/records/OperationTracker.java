@@ -23,6 +23,7 @@ public final class OperationTracker {
   private final LeaderContext context;
   private final ReferenceLinkedOpenHashSet<PendingOperation> pending =
       new ReferenceLinkedOpenHashSet<>();
+  private long arrivalCount;
 
   OperationTracker(LeaderContext context) {
     this.context = context;
@@ -32,10 +33,16 @@ public final class OperationTracker {
     return pending.size();
   }
 
+  /** Returns the operations that have ever been tracked. */
+  public long getArrivalCount() {
+    return arrivalCount;
+  }
+
   PendingOperation trackOperation(
       Operation operation, Consumer<Outcome> callback, long submissionNanos) {
     var tracked = new PendingOperation(operation, callback, submissionNanos, context.nanoTime());
     pending.add(tracked);
+    arrivalCount++;
     return tracked;
   }
 

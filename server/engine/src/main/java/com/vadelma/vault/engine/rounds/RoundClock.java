@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * leave whether or not a request needs them, or they would show misses and hits.
  */
 public final class RoundClock {
-  /** The shard is in use for this long after a request. */
+  /** The shard is in use for this long after a request has arrived. */
   private static final long USE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final LeaderContext context;
@@ -28,6 +28,8 @@ public final class RoundClock {
   private final ShardStorage storage;
   private final WriteAheadLog log;
   private final Rounds rounds;
+  private long arrivalCount;
+  private boolean hasPendingRequests;
   private long lastRequestNanos;
   private long tickNanos;
   private long lastBatchNanos;
@@ -51,13 +53,22 @@ public final class RoundClock {
     lastBatchNanos = lastRequestNanos;
   }
 
-  /** Records that a client's request is in progress. */
-  public void recordRequest() {
-    lastRequestNanos = context.nanoTime();
+  /**
+   * Records the clients' requests. The use ends a fixed time after an arrival and not after an
+   * answer, or the last round would show how many rounds the last request needed.
+   *
+   * @param arrivalCount the requests that have been admitted so far
+   */
+  public void recordRequests(long arrivalCount, boolean hasPendingRequests) {
+    if (arrivalCount != this.arrivalCount) {
+      this.arrivalCount = arrivalCount;
+      lastRequestNanos = context.nanoTime();
+    }
+    this.hasPendingRequests = hasPendingRequests;
   }
 
   public boolean isInUse() {
-    return context.nanoTime() - lastRequestNanos < USE_NANOS;
+    return hasPendingRequests || context.nanoTime() - lastRequestNanos < USE_NANOS;
   }
 
   private boolean needsTicks() {

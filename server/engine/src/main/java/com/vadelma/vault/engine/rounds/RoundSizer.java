@@ -46,12 +46,20 @@ final class RoundSizer {
   private final Interval backlog = new Interval();
 
   private final int maxDelaysPerRound;
+  private final long maxCallIntervalNanos;
   private int baseSteps;
   private int remainingTailRounds;
 
   /** A new leader does not know the mean, so it assumes that the shard is busy. */
   private int delaysPerRound = 1;
 
+  /**
+   * The time of the calls. It omits pauses, or the blocks that wait at the end of one would be the
+   * mean of a whole interval, and the next rounds would show their number.
+   */
+  private long useNanos;
+
+  private long lastCallNanos;
   private long delayCount;
   private long periodNanos = MAX_PERIOD_NANOS;
 
@@ -60,8 +68,8 @@ final class RoundSizer {
     long startDelayCount;
     long startMissedCount;
 
-    void restart(long nowNanos, long missedCount) {
-      startNanos = nowNanos;
+    void restart(long missedCount) {
+      startNanos = useNanos;
       startDelayCount = delayCount;
       startMissedCount = missedCount;
     }
@@ -80,8 +88,8 @@ final class RoundSizer {
   RoundSizer(int initialSteps, long roundDelayNanos, long nowNanos) {
     maxDelaysPerRound = (int) Math.max(1, MAX_ROUND_SPACING_NANOS / Math.max(1, roundDelayNanos));
     baseSteps = SizeLadder.roundUp(Math.min(initialSteps, MAX_BASE_STEPS));
-    period.restart(nowNanos, 0);
-    backlog.restart(nowNanos, 0);
+    maxCallIntervalNanos = Math.max(MAX_ROUND_SPACING_NANOS, 2 * roundDelayNanos);
+    lastCallNanos = nowNanos;
   }
 
   int getBaseSteps() {
@@ -96,22 +104,24 @@ final class RoundSizer {
    */
   int computeReadingSteps(long nowNanos, long missedCount, int waitingCount) {
     delayCount++;
+    useNanos += Math.min(nowNanos - lastCallNanos, maxCallIntervalNanos);
+    lastCallNanos = nowNanos;
     if (waitingCount <= baseSteps) {
-      backlog.restart(nowNanos, missedCount);
+      backlog.restart(missedCount);
     }
-    if (nowNanos - period.startNanos >= periodNanos) {
+    if (useNanos - period.startNanos >= periodNanos) {
       periodNanos = Math.min(2 * periodNanos, MAX_PERIOD_NANOS);
       baseSteps = period.computeSteps(missedCount);
       double delays = MIN_ROUND_MEAN_BLOCKS / period.computeMean(missedCount);
       delaysPerRound = (int) Math.clamp(delays, 1, maxDelaysPerRound);
-      period.restart(nowNanos, missedCount);
+      period.restart(missedCount);
     }
-    if (nowNanos - backlog.startNanos >= BACKLOG_NANOS) {
+    if (useNanos - backlog.startNanos >= BACKLOG_NANOS) {
       baseSteps = Math.max(baseSteps, backlog.computeSteps(missedCount));
       delaysPerRound = 1;
       periodNanos = MIN_PERIOD_NANOS;
-      period.restart(nowNanos, missedCount);
-      backlog.restart(nowNanos, missedCount);
+      period.restart(missedCount);
+      backlog.restart(missedCount);
     }
     if (waitingCount > BURST_THRESHOLD && waitingCount > BURST_ROUNDS * baseSteps) {
       int burstSteps = 2 * Integer.highestOneBit(waitingCount / BURST_ROUNDS);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RoundSizerTest {
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(6);
@@ -51,6 +53,21 @@ class RoundSizerTest {
 
     assertThat(runDelays(120, 0)).isEqualTo(expectedRounds);
     assertThat(waitingCount).isZero();
+  }
+
+  /** The use may end at any point of a period, and the pause may be of any length. */
+  @ParameterizedTest
+  @CsvSource({"1700, 2", "1700, 60", "5010, 2", "5010, 60"})
+  void chartAfterAPauseDoesNotChangeTheRounds(int usedDelayCount, int pauseSeconds) {
+    var withoutChart = new RoundSizerTest();
+    for (RoundSizerTest run : List.of(this, withoutChart)) {
+      run.runDelays(usedDelayCount, 0);
+      run.nowNanos += SECONDS.toNanos(pauseSeconds);
+    }
+    waitingCount = 82;
+    missedCount += 82;
+
+    assertThat(runDelays(6000, 0)).isEqualTo(withoutChart.runDelays(6000, 0));
   }
 
   @Test
