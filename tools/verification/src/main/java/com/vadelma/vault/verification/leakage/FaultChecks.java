@@ -3,6 +3,7 @@ package com.vadelma.vault.verification.leakage;
 import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
 
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.verification.inspection.CheckResult;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import com.vadelma.vault.verification.leakage.SentRequests.Reconstruction;

@@ -2,8 +2,13 @@ package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.simulation.controls.Mechanism;
+import com.vadelma.vault.verification.inspection.FileSearch;
+import com.vadelma.vault.verification.obliviousness.ObliviousnessSuite;
+import com.vadelma.vault.verification.obliviousness.ObliviousnessSuite.Size;
+import com.vadelma.vault.verification.obliviousness.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,10 +33,23 @@ import picocli.CommandLine.Spec;
     description = {
       "Test what providers can learn from their request logs, files and heaps.",
       "Runs each workload on a one-shard cluster of its own and prints success next to chance."
-          + " Exits with 0 only if every limit holds and every control run exceeds its limit."
+          + " Exits with 0 only if every limit holds and every control run exceeds its limit.",
+      "With --set engine=oblivious, runs that engine's suite, whose every limit is chance."
     })
 public final class LeakageCommand implements Callable<Integer> {
   private static final int CORES_PER_CLUSTER = 8;
+  private static final List<String> PAGED_OPTIONS =
+      List.of(
+          "--large-shard",
+          "--part",
+          "--postgresql",
+          "--workload",
+          "--without",
+          "--virtual-load",
+          "--nodes-per-provider",
+          "--cluster",
+          "--provider-logs",
+          "--had-faults");
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
@@ -135,6 +153,10 @@ public final class LeakageCommand implements Callable<Integer> {
     if (clusterCount < 1) {
       throw new ConfigException("--parallel is " + clusterCount + "; it must be at least 1");
     }
+    ShardSettings settings = overrides.getSettings().toSettings();
+    if (settings.engine() == ShardSettings.Engine.OBLIVIOUS) {
+      return runObliviousnessSuite(settings) ? 0 : 1;
+    }
     if (workloads.isEmpty() && !mechanisms.isEmpty()) {
       throw new ConfigException("--without needs --workload; add for example --workload quiet");
     }
@@ -175,8 +197,6 @@ public final class LeakageCommand implements Callable<Integer> {
     if (part.count() > 1 && (checksLogs || !workloads.isEmpty())) {
       throw new ConfigException("--part excludes --cluster, --provider-logs and --workload");
     }
-    // Refuses an invalid --set before any cluster starts.
-    overrides.getSettings();
     var report = new Report(specification.commandLine().getOut());
     if (checksLogs) {
       checkExistingLogs(report);
@@ -184,6 +204,37 @@ public final class LeakageCommand implements Callable<Integer> {
       runClusters(part, report);
     }
     return report.printSummary() ? 0 : 1;
+  }
+
+  private boolean runObliviousnessSuite(ShardSettings settings)
+      throws IOException, InterruptedException {
+    for (String option : PAGED_OPTIONS) {
+      if (specification.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new ConfigException(option + " applies only to the paged engine; omit it");
+      }
+    }
+    if (small && deployedShard) {
+      throw new ConfigException("--deployed-shard excludes --small");
+    }
+    Size size = deployedShard ? Size.DEPLOYED : small ? Size.SMALL : Size.FULL;
+    List<Run> runs = ObliviousnessSuite.selectRuns(size, settings, seed, runPattern);
+    Path directory = createDirectory();
+    var suite =
+        new ObliviousnessSuite(directory, overrides::applyTo, specification.commandLine().getOut());
+    boolean hasPassed = suite.executeRuns(runs, clusterCount);
+    deleteIfEmpty(directory);
+    return hasPassed;
+  }
+
+  private Path createDirectory() throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(parentDirectory), "vadelma-leakage-");
+  }
+
+  /** The files of a run that ended in an error stay. */
+  private static void deleteIfEmpty(Path directory) throws IOException {
+    if (FileSearch.listFiles(directory).isEmpty()) {
+      DurableFiles.deleteRecursively(directory);
+    }
   }
 
   private void checkExistingLogs(Report report) {
@@ -200,8 +251,7 @@ public final class LeakageCommand implements Callable<Integer> {
   }
 
   private void runClusters(SuitePart part, Report report) throws IOException, InterruptedException {
-    Path directory =
-        Files.createTempDirectory(Files.createDirectories(parentDirectory), "vadelma-leakage-");
+    Path directory = createDirectory();
     // The nodes of the small form run in this process, and their logs would hide the results.
     System.setProperty("org.slf4j.simpleLogger.log.com.vadelma.vault", "error");
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "off");
@@ -223,10 +273,7 @@ public final class LeakageCommand implements Callable<Integer> {
         suite.measureExperiments(listExperiments(scale), report);
       }
     }
-    // The files of a run that ended in an error stay.
-    if (FileSearch.listFiles(directory).isEmpty()) {
-      DurableFiles.deleteRecursively(directory);
-    }
+    deleteIfEmpty(directory);
   }
 
   private Scale selectScale() {

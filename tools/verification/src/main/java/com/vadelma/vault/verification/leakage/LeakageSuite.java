@@ -2,6 +2,7 @@ package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.simulation.controls.Mechanism;
+import com.vadelma.vault.verification.inspection.CheckResult;
 import com.vadelma.vault.verification.leakage.Criteria.Row;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -4,6 +4,7 @@ import static com.vadelma.vault.verification.leakage.Candidates.combineFeatures;
 import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
 import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
 
+import com.vadelma.vault.verification.inspection.FileSearch;
 import com.vadelma.vault.verification.leakage.GroundTruth.Page;
 import com.vadelma.vault.verification.leakage.GroundTruth.ReadKind;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;

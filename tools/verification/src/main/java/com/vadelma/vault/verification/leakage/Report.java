@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.verification.inspection.CheckResult;
 import com.vadelma.vault.verification.leakage.Criteria.Row;
 import java.io.PrintWriter;
 import java.util.HashSet;

@@ -1,5 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.verification.inspection.CheckResult;
+import com.vadelma.vault.verification.inspection.RandomnessTest;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

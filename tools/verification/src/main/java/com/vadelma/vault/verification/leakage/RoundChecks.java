@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.verification.inspection.CheckResult;
 import com.vadelma.vault.verification.leakage.GroundTruth.Page;
 import com.vadelma.vault.verification.leakage.SentRequests.Reconstruction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.verification.inspection.CheckResult;
 import java.util.List;
 import java.util.Map;
 

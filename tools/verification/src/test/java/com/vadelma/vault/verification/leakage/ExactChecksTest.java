@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.deployment.ClusterFile;
+import com.vadelma.vault.verification.inspection.CheckResult;
+import com.vadelma.vault.verification.inspection.FileSearch;
+import com.vadelma.vault.verification.inspection.RandomnessTest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

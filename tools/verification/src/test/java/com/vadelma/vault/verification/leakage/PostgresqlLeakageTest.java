@@ -2,6 +2,7 @@ package com.vadelma.vault.verification.leakage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.verification.inspection.CheckResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -8,6 +8,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.PagePlacement;
+import com.vadelma.vault.verification.inspection.CheckResult;
 import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
 import com.vadelma.vault.verification.instrumentation.TruthEvent;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -1,4 +1,4 @@
-package com.vadelma.vault.verification.leakage;
+package com.vadelma.vault.verification.inspection;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -22,8 +22,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Searches raw files, without knowledge of their format. */
-final class FileSearch {
-  static final int CHUNK_BYTES = 1 << 20;
+public final class FileSearch {
+  public static final int CHUNK_BYTES = 1 << 20;
 
   /** Chunks overlap by more than the longest pattern. */
   private static final int OVERLAP_BYTES = 256;
@@ -31,7 +31,7 @@ final class FileSearch {
   private FileSearch() {}
 
   /** Returns {@code root} if it is a file, or else the files below it, sorted by name. */
-  static List<Path> listFiles(Path root) {
+  public static List<Path> listFiles(Path root) {
     try (Stream<Path> paths = Files.walk(root)) {
       return paths.filter(Files::isRegularFile).sorted().toList();
     } catch (IOException e) {
@@ -40,7 +40,7 @@ final class FileSearch {
   }
 
   /** Looks for an ASCII {@code marker} as it is, and in UTF-16, hex and Base64. */
-  static boolean containsMarker(Path file, String marker) {
+  public static boolean containsMarker(Path file, String marker) {
     byte[] bytes = marker.getBytes(US_ASCII);
     List<String> patterns = new ArrayList<>();
     patterns.add(marker);
@@ -55,7 +55,7 @@ final class FileSearch {
   }
 
   /** Returns the rank of each label's first occurrence in the files below {@code directories}. */
-  static Long2IntMap rankLabels(List<Path> directories, LongPredicate isLabel) {
+  public static Long2IntMap rankLabels(List<Path> directories, LongPredicate isLabel) {
     var ranks = new Long2IntOpenHashMap();
     for (Path file : directories.stream().flatMap(root -> listFiles(root).stream()).toList()) {
       matchesAnyChunk(

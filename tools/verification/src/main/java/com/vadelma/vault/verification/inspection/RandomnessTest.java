@@ -1,4 +1,4 @@
-package com.vadelma.vault.verification.leakage;
+package com.vadelma.vault.verification.inspection;
 
 import java.util.Arrays;
 import java.util.Locale;
@@ -8,7 +8,7 @@ import java.util.Locale;
  * each offset, adjacent bytes, and the XOR of consecutive samples. A random source exceeds the
  * threshold of 7 standard deviations in fewer than one run in a million.
  */
-final class RandomnessTest {
+public final class RandomnessTest {
   private static final double MAX_DEVIATIONS = 7;
   private static final int MIN_SAMPLE_COUNT = 2560;
 
@@ -20,11 +20,11 @@ final class RandomnessTest {
   private long sampleCount;
 
   /** With {@code testsOrder}, consecutive samples must be independent too. */
-  RandomnessTest(boolean testsOrder) {
+  public RandomnessTest(boolean testsOrder) {
     this.testsOrder = testsOrder;
   }
 
-  void addSample(byte[] sample) {
+  public void addSample(byte[] sample) {
     if (sampleCount++ == 0) {
       offsetCounts = new long[sample.length][1 << 8];
     }
@@ -40,15 +40,15 @@ final class RandomnessTest {
     previous = sample;
   }
 
-  CheckResult toResult(String name) {
+  public CheckResult toResult(String name) {
     if (sampleCount < MIN_SAMPLE_COUNT) {
       return new CheckResult(
           name, false, sampleCount + " samples, but " + MIN_SAMPLE_COUNT + " are needed");
     }
-    double worst = computeDeviations(pairCounts);
-    worst = Math.max(worst, testsOrder ? computeDeviations(differenceCounts) : 0);
+    double worst = Math.abs(computeDeviations(pairCounts));
+    worst = Math.max(worst, testsOrder ? Math.abs(computeDeviations(differenceCounts)) : 0);
     for (long[] counts : offsetCounts) {
-      worst = Math.max(worst, computeDeviations(counts));
+      worst = Math.max(worst, Math.abs(computeDeviations(counts)));
     }
     String detail = String.format(Locale.ROOT, "%d samples, worst z = %.1f", sampleCount, worst);
     return new CheckResult(name, worst < MAX_DEVIATIONS, detail);
@@ -57,7 +57,7 @@ final class RandomnessTest {
   /**
    * Returns the chi-square statistic as a normal deviate, by the Wilson-Hilferty transformation.
    */
-  private static double computeDeviations(long[] counts) {
+  public static double computeDeviations(long[] counts) {
     double expected = (double) Arrays.stream(counts).sum() / counts.length;
     double chiSquare = 0;
     for (long count : counts) {
@@ -65,6 +65,6 @@ final class RandomnessTest {
     }
     int degrees = counts.length - 1;
     double variance = 2.0 / (9.0 * degrees);
-    return Math.abs(Math.cbrt(chiSquare / degrees) - (1 - variance)) / Math.sqrt(variance);
+    return (Math.cbrt(chiSquare / degrees) - (1 - variance)) / Math.sqrt(variance);
   }
 }
