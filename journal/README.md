@@ -41,6 +41,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 ## What providers learn
 
+- [The leakage suite of the oblivious engine](oblivious-leakage-suite.md)
 - [Unlinkability: what each mechanism gains and costs](unlinkability.md)
 - [Unlinkability between quiet and busy](moderate-load.md)
 - [Tests that confirm a fetch, and a limit for every row](confirmation-tests.md)
