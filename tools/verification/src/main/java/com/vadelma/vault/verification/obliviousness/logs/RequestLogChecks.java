@@ -96,6 +96,8 @@ public final class RequestLogChecks {
   }
 
   /**
+   * Returns the findings of all checks.
+   *
    * @param requests in the order of their arrival
    * @param hasSendTimes whether the gets of one round have one time. Otherwise the sizes of rounds
    *     are not checked, since a round divides among the nodes once an array lacks a copy.
