@@ -100,6 +100,8 @@ No limit, timing, workload or seed was changed. All runs had [timeouts that foll
 | 4, with reserved descriptors, workers and the comparison of gateways | rolled-back-provider 4, connection-flood 38, one-way-connections 2, lost-uncommitted-log 5, reopened-damaged-log 10 | |
 | 5, the same code | | gateway-provider-cut |
 | 6, the same code | killed-zone 66, isolated-zone 4 | |
+| 7 and 8, the same code | | half-of-gateways-down, twice; so shard-split did not run |
+| 9, the same code, with no other process on the cores | gateway-provider-cut 3, broken-gateway-link 2 | |
 
 **connection-flood** halted the gateway with "Too many open files". Clients may take half of the descriptors, and the other half was assumed to cover everything else. Each replica and job thread of this engine has its own
 connections to every node, so an idle gateway of this cluster held about 500 of 1,024. With three nodes per provider it had fitted. Those connections now have a reservation of their own.
@@ -107,6 +109,11 @@ Run 4 holds the scenarios that run 2 did not reach, so their random draws differ
 
 **gateway-provider-cut** had 5 refusals among 134 calls, where 1% is allowed after 3 s. The cut leader handed over after 1.7 s, but its successor refused stores as `overloaded` for at least 3 s more.
 Five test JVMs were using the same cores, and the cluster answered only 27 calls a second. The likely cause, which was not confirmed: a new leader acknowledges no store before it has written the pads of a log extent,
-which are 19 MB with parity, and it writes two extents at once.
+which are 19 MB with parity, and it writes two extents at once. Run 9 repeated it without a fix, so its pass does not close this.
+
+**half-of-gateways-down** ended both times before any gateway was killed: a request of the suite to the first gateway had no response within 4 s, in the 10 s after the fourth gateway's partition had healed.
+That gateway was then downloading checkpoints. The candidates are `/v1/cluster`, which waits for its status, and the suite's 400 concurrent HEAD requests. The cause is unknown, and the paged engine was not run for comparison.
+
+The pause after a killed leader, and the times of a restart, of `recover` and of a repair, are not measured under load.
 
 One of the simulation's fixed seeds failed `MAKES_PROGRESS` with the new timeouts on the old table of damaged slots, with slots that were lost for good. That was not traced, since the table was replaced for that kind of stall. The seed passes on the new one.
