@@ -45,3 +45,9 @@ The least loaded worker is chosen by output slots, which are public. Lateness de
 
 One machine cannot show a network link as the limit. For one shard of 3.75 million records with full pads: what are the latency at 13,125 operations/s and the saturated rate with jobs on workers, on the other gateways and on the leader?
 How long do requests wait after the leader is killed, and after all processes are?
+[time-table-one-shard.md](time-table-one-shard.md) has the answers.
+
+## Tests
+
+Each of these defects fails `WorkerTest`: no check of the keyring or of the membership, no lease, no timeout, no limit on the attempts, and no cancellation at a key's retirement.
+The last two passed at first. The paused worker's jobs were cancelled by a queued poll before they needed a key, and with six workers their suspensions alone ended the repeats.
