@@ -21,7 +21,7 @@ The variable goes with the `engine` setting.
 
 Two clusters and a build shared six cores of a host that was over twice as slow as usual. A gateway took up to two minutes to start, and a class
 up to nine times its usual wall time in CPU-seconds. So the runs show function and not speed, and there was time for only a part of the classes.
-They ran before the splits, the workers and the comparison of gateways were merged, so **the gate needs one more run of the whole module**.
+Most ran before the splits, the workers and the comparison of gateways were merged, so **the gate needs one more run of the whole module**.
 
 ## Results
 
@@ -34,7 +34,7 @@ They ran before the splits, the workers and the comparison of gateways were merg
 | `OperationsTest` | 3 of 4 pass. **`rollingRestartGivesClientsNoError` fails**; see below. |
 | `SharesTest` | 3 pass with a larger capacity, and one is replaced. **`rolledBackProviderCausesRefusalsAndNeverOldData` fails**; see below. |
 | `FullProviderTest` | Passes with a larger capacity |
-| `KeyRotationTest` | Adapted. It passed the rotation and the retirement, and then found [a retired key in a heap](bugs/N-former-leader-keeps-slot-key.md), which is fixed. |
+| `KeyRotationTest` | Adapted. It passed the rotation and the retirement, and then found [a retired key in a heap](bugs/N-former-leader-keeps-slot-key.md), and passes since that fix. |
 | `ErasureTest`, `LyingNodeTest`, `ShrinkingStoreTest` | Replaced; `ArrayErasureTest` passes |
 | `ObliviousRecordsTest`, `ObliviousRefreshTest` | Select the engine themselves, and run in CI |
 | `ForgedBackupTest`, `LayeringTest`, `MarkdownLinksTest`, `MembershipExitCodeTest`, `PostgresqlIdentityTest`, `PostgresqlStandbyTest`, `SplitCommandTest` | Start no shard |
@@ -42,7 +42,7 @@ They ran before the splits, the workers and the comparison of gateways were merg
 | `AccessAndAuditTest`, `AuditRetentionTest`, `BenchTest`, `BulkCommandsTest`, `CommandOutputTest`, `CredentialIssueTest`, `LongConditionsTest`, `DescriptorLimitTest`, `DrainTest`, `GeneratedClientTest`, `ImportRoundTripTest`, `LimitsTest`, `LostGatewayDiskTest`, `MediaTypeTest`, `MembershipTest`, `MissedRevocationTest`, `NpmFhirClientTest`, `OpenApiTest`, `PackageTest`, `PostgresqlFailoverTest`, `ProviderNodeTest`, `RecoveryCopyTest`, `RestartRuleTest`, `RevocationTest`, `ZoneTest` | Not run |
 | `ShardSplitTest`, `ClusterGrowthTest`, `StoredDataTest` | Not run here; they belong to the splits and to the conversion |
 
-`vadelma demo` was not ready within its 180 s as the third cluster on those cores, so its steps have not run on this engine.
+`vadelma demo` was not ready within its 180 s as the third cluster on those cores. Beside only a build, it passes.
 
 **The rolling restart** exceeded the five minutes of a command. Each provider node took 75 s, because `safe-to-stop` waits for complete redundancy, and
 a shard in use repairs a node that replies only after `node_replacement_seconds`. That delay keeps late columns from causing repairs, but a node that
