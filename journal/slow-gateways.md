@@ -27,6 +27,9 @@ The follower that a commit waits for needed nothing: a leader already pipelines 
 The first rule for urgent moves was 5 of 7 intervals against the member's second highest of 25. A shared fault that strikes 15% of intervals at random then caused
 2 handovers in a simulated hour. Now each slow interval of the member costs the leader two more, and five such faults, from 5 to 80%, cause at most one.
 
+The first write probe had a fixed timeout of 1 s. On a starved machine a gateway's first probes, with their handshakes, missed it, which moved a shard, and all members' probes added to the overload.
+The timeout now grows with the round trip, a probe that succeeds is repeated only after 5 s, and a failure counts only where another member has succeeded.
+
 ## An hour of simulated noise
 
 `HostNoiseTest` has 16 shards on 19 gateways. Slow episodes are log-normal with a median of 20 s and sigma 1.3, which puts half of their time into episodes over 110 s, as measured on

@@ -33,6 +33,9 @@ final class GatewayMonitor implements AutoCloseable {
   /** A shard's load delays its thread and its log at any leader, so only a stall counts. */
   private static final Duration MIN_STALL_TIME = Duration.ofMillis(500);
 
+  /** A write that opens a log segment syncs several files. */
+  private static final long MAX_SYNCS_PER_WRITE = 4;
+
   private final ConsensusConfig config;
   private final ReplicaHost host;
   private final ProviderDelays providers;
@@ -171,7 +174,8 @@ final class GatewayMonitor implements AutoCloseable {
             .map(GroupMember::getStallTime)
             .max(Duration::compareTo)
             .orElse(Duration.ZERO);
-    return stallTime.compareTo(MIN_STALL_TIME) < 0 || stallTime.toMillis() < 2L * syncDelay.millis()
+    return stallTime.compareTo(MIN_STALL_TIME) < 0
+            || stallTime.toMillis() < MAX_SYNCS_PER_WRITE * syncDelay.millis()
         ? syncDelay
         : Delay.ofNanos("a shard thread or Raft log has been stalled for", stallTime.toNanos());
   }

@@ -82,6 +82,7 @@ public final class ProviderProber implements ProviderDelays, AutoCloseable {
   public synchronized Delay pollDelay() {
     Delay slowest = puts.getDelay();
     long now = scheduler.nanoTime();
+    long maxRoundTripNanos = 0;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<StorageMember> nodes = listNodes(provider);
       if (nodes.isEmpty()) {
@@ -93,12 +94,15 @@ public final class ProviderProber implements ProviderDelays, AutoCloseable {
               .sorted()
               .toArray();
       int quorum = computeWriteQuorum(nodes);
+      maxRoundTripNanos =
+          Math.max(maxRoundTripNanos, nanos.length < quorum ? 0 : nanos[quorum - 1]);
       Delay delay =
           nanos.length < quorum || unreachableProviders.contains(provider)
               ? Delay.ofFault("it reaches too few nodes of provider " + provider)
               : Delay.ofNanos("a round trip to provider " + provider + " takes", nanos[quorum - 1]);
       slowest = delay.millis() > slowest.millis() ? delay : slowest;
     }
+    puts.recordRoundTrip(Math.min(maxRoundTripNanos, PROBE_TIMEOUT_NANOS));
     return slowest;
   }
 

@@ -37,7 +37,14 @@ public final class PutProber {
 
   private static final int PROBE_ITEM_BYTES = 16 << 10;
   private static final long PROBE_PERIOD_NANOS = SECONDS.toNanos(1);
-  private static final long PUT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long MIN_PUT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /** Probes must add little to an overload that has delayed the puts. */
+  private static final long PERIOD_AFTER_SUCCESS_NANOS = SECONDS.toNanos(5);
+
+  /** A put that is late on a slow path or a starved host is not lost. */
+  private static final int TIMEOUT_ROUND_TRIPS = 20;
+
   private static final long SUSPICION_NANOS = SECONDS.toNanos(5);
   private static final long RECENT_PUT_NANOS = SECONDS.toNanos(10);
 
@@ -70,6 +77,7 @@ public final class PutProber {
   private final Map<Integer, Long> failureNanosByNodeId = new ConcurrentHashMap<>();
   private final Map<Integer, ProbeState> probesByNodeId = new HashMap<>();
   private Set<Integer> ownSuspectedIds = Set.of();
+  private long putTimeoutNanos = MIN_PUT_TIMEOUT_NANOS;
   private volatile long lastPutNanos;
   private volatile List<PutReport> memberReports = List.of();
   private volatile PutReport report = PutReport.NONE;
@@ -129,11 +137,17 @@ public final class PutProber {
     memberReports = reports;
   }
 
+  /** Call for each interval. The timeout follows a rise at once, and a fall within seconds. */
+  synchronized void recordRoundTrip(long nanos) {
+    long timeoutNanos = MIN_PUT_TIMEOUT_NANOS + TIMEOUT_ROUND_TRIPS * nanos;
+    putTimeoutNanos = Math.max(timeoutNanos, putTimeoutNanos - putTimeoutNanos / 8);
+  }
+
   /** Returns the ids of the nodes that need write probes now. */
   synchronized Set<Integer> collectSuspectedNodes() {
     long now = scheduler.nanoTime();
     pendingPuts.stream()
-        .filter(put -> now - put.startNanos > PUT_TIMEOUT_NANOS)
+        .filter(put -> now - put.startNanos > putTimeoutNanos)
         .forEach(put -> failureNanosByNodeId.put(put.nodeId, now));
     failureNanosByNodeId.values().removeIf(nanos -> now - nanos > SUSPICION_NANOS);
     ownSuspectedIds =
@@ -160,7 +174,7 @@ public final class PutProber {
       }
     }
     delay =
-        selectBeyondRedundancy(selectProbedNodes(state -> state.hasFailed)).stream()
+        selectBeyondRedundancy(selectProbedNodes(state -> state.isOwnFault)).stream()
             .findFirst()
             .map(
                 node ->
@@ -183,7 +197,9 @@ public final class PutProber {
         state.hasFailed
             && memberReports.stream()
                 .anyMatch(member -> member.writableNodes().contains(node.id()));
-    if (isNew || (!state.isRunning && now - state.startNanos >= PROBE_PERIOD_NANOS)) {
+    long periodNanos = state.hasSucceeded ? PERIOD_AFTER_SUCCESS_NANOS : PROBE_PERIOD_NANOS;
+    if (isNew || (!state.isRunning && now - state.startNanos >= periodNanos)) {
+      long timeoutNanos = putTimeoutNanos;
       state.isRunning = true;
       state.startNanos = now;
       Request.Put put =
@@ -192,11 +208,10 @@ public final class PutProber {
       transport.send(
           node,
           put,
-          PUT_TIMEOUT_NANOS,
+          timeoutNanos,
           response -> {
             // A put without a reply may have been stored too.
-            transport.send(
-                node, new Request.Delete(List.of(put.extent())), PUT_TIMEOUT_NANOS, _ -> {});
+            transport.send(node, new Request.Delete(List.of(put.extent())), timeoutNanos, _ -> {});
             // A rejection has crossed the path, and every gateway would get it.
             boolean isAnswered = response instanceof Response.Reply;
             scheduler.execute(() -> recordResult(state, isAnswered));

@@ -64,6 +64,7 @@ class ProviderProberTest implements Scheduler {
     IntUnaryOperator roundTripMillis = _ -> 3;
     Delay delay = Delay.NONE;
     int putCount;
+    int putMillis;
 
     Gateway() {
       prober.start();
@@ -78,7 +79,9 @@ class ProviderProberTest implements Scheduler {
         schedule(timeoutNanos, () -> callback.accept(new Response.Unreachable("timeout")));
       } else {
         schedule(
-            MILLISECONDS.toNanos(roundTripMillis.applyAsInt(node.id())),
+            MILLISECONDS.toNanos(
+                roundTripMillis.applyAsInt(node.id())
+                    + (request instanceof Request.Put ? putMillis : 0)),
             () -> callback.accept(new Response.Done(new Response.NodeState(1, false))));
       }
     }
@@ -200,13 +203,26 @@ class ProviderProberTest implements Scheduler {
   }
 
   @Test
-  void providerThatDropsEveryGatewaysPutsIsASharedFault() {
+  void providerThatDropsEveryGatewaysPutsIsNoGatewaysFault() {
     leader.isLost = ProviderProberTest::isLargestPut;
     follower.isLost = leader.isLost;
     writer = leader;
-    runMillis(2800);
-    assertThat(follower.delay).isEqualTo(leader.delay);
-    assertThat(leader.delay.millis()).isEqualTo(Delay.FAULT_MILLIS);
+    for (int count = 0; count < 50; count++) {
+      runMillis(INTERVAL_MILLIS);
+      assertThat(List.of(leader.delay.millis(), follower.delay.millis())).containsOnly(3);
+    }
+    assertThat(follower.putCount).isPositive();
+  }
+
+  @Test
+  void putsThatAreLateOnAStarvedHostCauseNoWriteProbe() {
+    leader.roundTripMillis = _ -> 150;
+    runMillis(800);
+    leader.putMillis = 2500;
+    writer = leader;
+    runMillis(10_000);
+    assertThat(follower.putCount).isZero();
+    assertThat(leader.delay.millis()).isEqualTo(150);
   }
 
   @Test
