@@ -98,6 +98,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Confirming a leader by heartbeats](leadership-confirmation.md)
 - [Zones](zones.md)
 - [Moving shards off slow gateways](slow-gateways.md)
+- [Isolating credentials, and pacing bulk work](isolating-requesters.md)
 - [Failover from a silent gateway](failover.md)
 - [Unknown outcomes and slow nodes](unknown-outcomes.md)
 - [The directory backup](directory-backup.md)

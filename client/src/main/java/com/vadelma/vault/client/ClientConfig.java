@@ -31,6 +31,7 @@ public final class ClientConfig {
   Duration attemptTimeout = Duration.ofSeconds(10);
   Duration retryTimeout = Duration.ofSeconds(15);
   boolean expiresWritesEarly;
+  boolean isBulk;
 
   /** {@code caFile} holds the PEM certificates that are trusted to sign the gateways' own. */
   public ClientConfig(List<URI> gatewayUrls, Path caFile, String token) {
@@ -144,6 +145,12 @@ public final class ClientConfig {
   /** Makes gateways refuse a keyed write after {@link #getWriteLifetime}, not after 4 minutes. */
   public ClientConfig setExpiresWritesEarly(boolean isEnabled) {
     expiresWritesEarly = isEnabled;
+    return this;
+  }
+
+  /** Makes this client's requests wait behind interactive ones, with the oblivious engine. */
+  public ClientConfig setBulk(boolean isEnabled) {
+    isBulk = isEnabled;
     return this;
   }
 

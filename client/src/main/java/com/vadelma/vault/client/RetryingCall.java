@@ -1,5 +1,6 @@
 package com.vadelma.vault.client;
 
+import com.vadelma.vault.network.ApiHeaders;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -101,7 +102,12 @@ final class RetryingCall {
         isTimeRequest
             ? TIME_REQUEST
             : writeEncoder.encodeRequest(request, outcomeUnknown).withEndUser(endUser);
-    var exchange = new Exchange(wireRequest, expectedResponseBytes);
+    var exchange =
+        new Exchange(
+            transport.isBulk
+                ? wireRequest.withHeader(ApiHeaders.PRIORITY, ApiHeaders.BULK_PRIORITY)
+                : wireRequest,
+            expectedResponseBytes);
     boolean isSentToLeader = router.findLeader(request.recordId()) == gatewayIndex;
     exchange.mayAbort = () -> hasTimeForRetry() || (isSentToLeader && isLeaderReplaced());
     transport

@@ -24,6 +24,7 @@ import javax.net.ssl.X509ExtendedTrustManager;
 /** The I/O threads, each with its own connections to every gateway. Thread-safe. */
 final class Transport implements AutoCloseable {
   final List<Gateway> gateways;
+  final boolean isBulk;
   final List<EventLoop> eventLoops = new ArrayList<>();
   final ClusterTimeEstimator clusterTime = new ClusterTimeEstimator();
   final IntFunction<Duration> writeLifetime;
@@ -37,6 +38,7 @@ final class Transport implements AutoCloseable {
   private volatile GatewayTrustManager trust;
 
   Transport(ClientConfig config, TrustManagerFactory authorities) throws IOException {
+    isBulk = config.isBulk;
     http2 = config.http2;
     trust =
         RevocationMonitor.addListFile(

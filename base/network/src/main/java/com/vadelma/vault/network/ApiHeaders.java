@@ -23,5 +23,10 @@ public final class ApiHeaders {
   /** An ETag that matches a store's {@code If-Match} until the absent record is written. */
   public static final String ABSENCE_ETAG = "vadelma-absence-etag";
 
+  /** With the value {@link #BULK_PRIORITY}, makes a request wait behind interactive ones. */
+  public static final String PRIORITY = "vadelma-priority";
+
+  public static final String BULK_PRIORITY = "bulk";
+
   private ApiHeaders() {}
 }

@@ -67,6 +67,7 @@ final class ShardFixture {
   BiConsumer<Long, byte[]> commitListener = (_, _) -> {};
   boolean commitsEntries = true;
   long commitNanos = COMMIT_NANOS;
+  long jobNanos = JOB_NANOS;
   long startTerm = -1;
   boolean answersHeartbeats = true;
 
@@ -289,7 +290,7 @@ final class ShardFixture {
         double bytesPerSecond,
         BadSlotHandler badSlotHandler,
         Consumer<List<WriteReceipt>> onComplete) {
-      long endNanos = scheduler.nanoTime() + JOB_NANOS;
+      long endNanos = scheduler.nanoTime() + jobNanos;
       return runner.startJob(
           specification,
           UNLIMITED_RATE,

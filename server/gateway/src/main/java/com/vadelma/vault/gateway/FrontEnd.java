@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Authenticator;
@@ -112,7 +113,8 @@ final class FrontEnd {
             documents::isCurrent,
             auditLog,
             budget,
-            new RequestMetrics(metrics.getRegistry()));
+            new RequestMetrics(metrics.getRegistry()),
+            config.shardSettings().engine() != ShardSettings.Engine.PAGED);
     StorageTransport probeTransport =
         resources.addStorageTransport(
             config,

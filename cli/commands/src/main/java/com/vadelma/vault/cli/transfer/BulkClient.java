@@ -15,7 +15,10 @@ import java.util.function.Function;
 import org.apache.commons.lang3.ThreadUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Sends many operations, and slows them down to the credential's rate limit. Thread-safe. */
+/**
+ * Sends many operations as bulk work, and slows them down to the credential's rate limit and to
+ * what the shards serve. Thread-safe.
+ */
 public final class BulkClient implements AutoCloseable {
   /** Each one follows a whole retry timeout in which others used up the credential's rate. */
   private static final int MAX_RESUBMISSIONS = 20;
@@ -24,12 +27,14 @@ public final class BulkClient implements AutoCloseable {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(2);
 
   private final UnresolvedWrites unresolvedWrites = new UnresolvedWrites();
+  private final CongestionWindow window = new CongestionWindow(System::nanoTime);
   private final ClientConfig config;
   private final VaultClient client;
   private final @Nullable Bucket bucket;
 
   public BulkClient(ClientConfig config) throws IOException {
-    this.config = config.setHttp2(true).setRouteCacheSize(0).setExpiresWritesEarly(true);
+    this.config =
+        config.setHttp2(true).setRouteCacheSize(0).setExpiresWritesEarly(true).setBulk(true);
     client = new VaultClient(config);
     try {
       int rate =
@@ -50,10 +55,11 @@ public final class BulkClient implements AutoCloseable {
     return client;
   }
 
-  /** Starts {@code operation} once the rate limit allows it. Does not block. */
+  /** Starts {@code operation} once the rate limit and the window allow it. Does not block. */
   public <T> CompletableFuture<T> submitOperation(
       Function<VaultClient, CompletableFuture<T>> operation) {
-    return submitOperation(operation, MAX_RESUBMISSIONS);
+    return submitOperation(
+        vault -> window.submitOperation(() -> operation.apply(vault)), MAX_RESUBMISSIONS);
   }
 
   private <T> CompletableFuture<T> submitOperation(

@@ -7,10 +7,12 @@ import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.cache.CachedBlock;
 import com.vadelma.vault.engine.core.Barrier;
 import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.shard.api.FairBudget;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.Requester;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +39,14 @@ final class FetchTable {
   private final OperationTracker tracker;
   private final RecordCryptor cryptor;
   private final AbsenceVersions absenceVersions;
+  private final BulkPacer pacer;
   private final MissQueue misses;
   private final Map<RecordTag, RecordRead> reads = new HashMap<>();
 
   /** The bytes of the large records that are being read or decrypted. */
-  private long largeBytes;
+  private final FairBudget largeBytes = new FairBudget(MAX_LARGE_BYTES, MAX_LARGE_BYTES / 4);
+
+  private final FairBudget readCounts = new FairBudget(MAX_READS, MAX_READS);
 
   FetchTable(
       LeaderContext context,
@@ -49,14 +54,16 @@ final class FetchTable {
       BlockCache cache,
       OperationTracker tracker,
       RecordCryptor cryptor,
-      AbsenceVersions absenceVersions) {
+      AbsenceVersions absenceVersions,
+      BulkPacer pacer) {
+    this.pacer = pacer;
     this.context = context;
     this.barrier = barrier;
     this.cache = cache;
     this.tracker = tracker;
     this.cryptor = cryptor;
     this.absenceVersions = absenceVersions;
-    misses = new MissQueue(context, cache, this::refuseWaiters);
+    misses = new MissQueue(context, cache, pacer, this::refuseWaiters);
   }
 
   MissQueue getMisses() {
@@ -64,8 +71,12 @@ final class FetchTable {
   }
 
   void addFetch(PendingOperation pending) {
+    Requester requester = pending.operation.requester();
+    pacer.recordRequest(requester);
     barrier.addWaiter(
         () -> {
+          pacer.recordLatency(
+              requester, BulkPacer.Signal.BARRIER, context.nanoTime() - pending.arrivalNanos);
           pending.hasPassedBarrier = true;
           answerIfReady(pending);
         });
@@ -143,8 +154,8 @@ final class FetchTable {
       addWaiter(read, pending);
       return;
     }
-    int largeRecordBytes = countLargeBytes(entry);
-    if (largeBytes + largeRecordBytes > MAX_LARGE_BYTES) {
+    Requester requester = pending.operation.requester();
+    if (!largeBytes.hasRoom(requester, countLargeBytes(entry))) {
       tracker.abandonOperation(pending, RefusalCause.OVERLOADED);
       return;
     }
@@ -152,7 +163,7 @@ final class FetchTable {
     if (copyCachedBlocks(entry, blocks)) {
       context.metrics.addCount(Counter.CACHE_HITS, 1);
       openRecord(tag, entry, blocks, List.of(pending));
-    } else if (reads.size() >= MAX_READS) {
+    } else if (!readCounts.hasRoom(requester, 1)) {
       tracker.abandonOperation(pending, RefusalCause.OVERLOADED);
     } else {
       context.metrics.addCount(Counter.CACHE_MISSES, 1);
@@ -196,12 +207,15 @@ final class FetchTable {
       }
     }
     reads.put(tag, read);
-    largeBytes += countLargeBytes(entry);
-    misses.addRead(read);
     return read;
   }
 
   private void addWaiter(RecordRead read, PendingOperation pending) {
+    if (read.owner == null) {
+      admitRead(read, pending);
+    } else {
+      misses.promoteRead(read, pending);
+    }
     read.waiters.add(pending);
     pending.onAbandoned =
         () -> {
@@ -209,6 +223,16 @@ final class FetchTable {
             endRead(read);
           }
         };
+  }
+
+  private void admitRead(RecordRead read, PendingOperation pending) {
+    Requester requester = pending.operation.requester();
+    read.owner = requester;
+    read.requester = requester;
+    read.arrivalNanos = pending.arrivalNanos;
+    readCounts.addAmount(requester, 1);
+    largeBytes.addAmount(requester, countLargeBytes(read.entry));
+    misses.addRead(read);
   }
 
   private void refuseWaiters(RecordRead read) {
@@ -220,8 +244,11 @@ final class FetchTable {
     if (!read.isEnded) {
       read.isEnded = true;
       reads.remove(read.tag);
-      largeBytes -= countLargeBytes(read.entry);
-      misses.removeRead(read);
+      if (read.owner != null) {
+        readCounts.releaseAmount(read.owner, 1);
+        largeBytes.releaseAmount(read.owner, countLargeBytes(read.entry));
+        misses.removeRead(read);
+      }
     }
   }
 
@@ -237,13 +264,15 @@ final class FetchTable {
 
   private void openRecord(
       RecordTag tag, RecordEntry entry, byte[][] blocks, List<PendingOperation> waiters) {
-    largeBytes += countLargeBytes(entry);
+    Requester requester =
+        waiters.isEmpty() ? Requester.DEFAULT : waiters.getFirst().operation.requester();
+    largeBytes.addAmount(requester, countLargeBytes(entry));
     cryptor.openRecord(
         tag,
         entry,
         blocks,
         opened -> {
-          largeBytes -= countLargeBytes(entry);
+          largeBytes.releaseAmount(requester, countLargeBytes(entry));
           Outcome outcome = createOutcome(entry, opened);
           for (PendingOperation waiter : waiters) {
             setOutcome(waiter, outcome);

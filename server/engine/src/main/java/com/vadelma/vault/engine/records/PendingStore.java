@@ -4,6 +4,7 @@ import com.vadelma.vault.crypto.RecordCipher;
 import com.vadelma.vault.directory.commands.LoggedWrite;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Requester;
 
 /** An encrypted store on its way through the write-ahead log, in one part or in several. */
 final class PendingStore {
@@ -22,6 +23,9 @@ final class PendingStore {
 
   boolean hasProposedPart;
 
+  /** Whether it counts towards the limit of waiting stores. */
+  boolean isQueued;
+
   PendingStore(
       PendingOperation pending,
       long version,
@@ -32,6 +36,10 @@ final class PendingStore {
     this.encrypted = encrypted;
     this.replacesCachedRecord = replacesCachedRecord;
     request = (Operation.Store) pending.operation;
+  }
+
+  Requester getRequester() {
+    return request.requester();
   }
 
   boolean isUpload() {

@@ -4,10 +4,12 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.records.RecordEntry;
 import com.vadelma.vault.engine.cache.CachedBlock;
 import com.vadelma.vault.shard.api.OperationTrace.Stage;
+import com.vadelma.vault.shard.api.Requester;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The assembly of one version of a record, which all its fetches share. It keeps each block as it
@@ -24,6 +26,14 @@ final class RecordRead implements CachedBlock.Reader {
 
   /** The indexes of the blocks that need a round. */
   final IntArrayList unrequestedIndexes = new IntArrayList();
+
+  /** Whose budgets hold it: the first fetch's. Null until one has joined. */
+  @Nullable Requester owner;
+
+  // Those of the fetch that decides its position in the queue.
+  Requester requester = Requester.DEFAULT;
+  long arrivalNanos;
+  boolean isBulk;
 
   int missingCount;
   int abandonedCount;

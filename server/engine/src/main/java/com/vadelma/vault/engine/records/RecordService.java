@@ -46,10 +46,12 @@ public final class RecordService {
     tracker = new OperationTracker(context);
     var cryptor = new RecordCryptor(context, backgroundExecutor, secureRandom);
     var absenceVersions = new AbsenceVersions(context.random);
-    fetches = new FetchTable(context, barrier, cache, tracker, cryptor, absenceVersions);
+    var pacer = new BulkPacer(context::nanoTime);
+    fetches = new FetchTable(context, barrier, cache, tracker, cryptor, absenceVersions, pacer);
     writes =
         new WriteProposer(context, barrier, proposer, backup, tracker, fetches, absenceVersions);
-    stores = new StoreQueue(context, proposer, cache, tracker, cryptor, writes, absenceVersions);
+    stores =
+        new StoreQueue(context, proposer, cache, tracker, cryptor, writes, absenceVersions, pacer);
   }
 
   public OperationTracker getTracker() {

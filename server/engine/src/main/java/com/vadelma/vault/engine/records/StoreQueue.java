@@ -13,23 +13,34 @@ import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.engine.log.BatchContents;
 import com.vadelma.vault.engine.log.WaitingWrites;
+import com.vadelma.vault.shard.api.FairBudget;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
-import java.util.ArrayDeque;
+import com.vadelma.vault.shard.api.Requester;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Encrypts stores and packs them into log batches: small ones first, and uploads in turns. */
+/**
+ * Encrypts stores and packs them into log batches: interactive ones first, then bulk ones, and
+ * uploads in turns. Within each class, the requesters get equal bytes.
+ */
 final class StoreQueue implements WaitingWrites {
   private static final int MAX_WAITING_STORES = 4096;
   private static final int LARGE_STORE_BYTES = 64 << 10;
   private static final long MAX_LARGE_BYTES = 128L << 20;
 
-  /** An upload leaves this much of the log and the cache, so that other stores need not wait. */
+  /**
+   * Uploads and bulk stores leave this much of the log and the cache, so that other stores need not
+   * wait.
+   */
   private static final int UPLOAD_MARGIN_BYTES = 512 * SHARE_BYTES;
+
+  /** After this wait a lower class goes first, so that interactive stores cannot starve it. */
+  private static final long MAX_YIELD_NANOS = OperationTracker.TIMEOUT_NANOS / 4;
 
   private final LeaderContext context;
   private final Proposer proposer;
@@ -38,11 +49,16 @@ final class StoreQueue implements WaitingWrites {
   private final RecordCryptor cryptor;
   private final WriteProposer writes;
   private final AbsenceVersions absenceVersions;
-  private final ArrayDeque<PendingStore> stores = new ArrayDeque<>();
-  private final ArrayDeque<PendingStore> uploads = new ArrayDeque<>();
+  private final BulkPacer pacer;
+  private final FairQueue<PendingStore> stores = new FairQueue<>(PendingStore::getRequester);
+  private final FairQueue<PendingStore> bulkStores = new FairQueue<>(PendingStore::getRequester);
+  private final FairQueue<PendingStore> uploads = new FairQueue<>(PendingStore::getRequester);
   private final QueueDelayLimit delayLimit = new QueueDelayLimit();
+  private final QueueDelayLimit bulkDelayLimit = new QueueDelayLimit();
+  private final FairBudget storeCounts = new FairBudget(MAX_WAITING_STORES, MAX_WAITING_STORES);
+  private final FairBudget largeBytes = new FairBudget(MAX_LARGE_BYTES, MAX_LARGE_BYTES / 4);
   private long waitingBytes;
-  private long largeBytes;
+  private long lastBulkNanos;
   private long lastVersion;
 
   StoreQueue(
@@ -52,7 +68,9 @@ final class StoreQueue implements WaitingWrites {
       OperationTracker tracker,
       RecordCryptor cryptor,
       WriteProposer writes,
-      AbsenceVersions absenceVersions) {
+      AbsenceVersions absenceVersions,
+      BulkPacer pacer) {
+    this.pacer = pacer;
     this.context = context;
     this.proposer = proposer;
     this.cache = cache;
@@ -66,12 +84,16 @@ final class StoreQueue implements WaitingWrites {
 
   void addStore(PendingOperation pending, Operation.Store request) {
     long version = pending.importedVersion == 0 ? createVersion() : pending.importedVersion;
-    if (stores.size() >= MAX_WAITING_STORES
-        || largeBytes + countLargeBytes(pending) > MAX_LARGE_BYTES) {
+    Requester requester = request.requester();
+    if (pending.recordBytes < PendingStore.MAX_PART_BYTES) {
+      pacer.recordRequest(requester);
+    }
+    if (!storeCounts.hasRoom(requester, 1)
+        || !largeBytes.hasRoom(requester, countLargeBytes(pending))) {
       tracker.abandonOperation(pending, RefusalCause.OVERLOADED);
       return;
     }
-    largeBytes += countLargeBytes(pending);
+    largeBytes.addAmount(requester, countLargeBytes(pending));
     cryptor.sealRecord(request, version, encrypted -> enqueueStore(pending, version, encrypted));
   }
 
@@ -85,7 +107,7 @@ final class StoreQueue implements WaitingWrites {
 
   private void enqueueStore(PendingOperation pending, long version, RecordCipher.Sealed encrypted) {
     if (pending.isFinished()) {
-      largeBytes -= countLargeBytes(pending);
+      releaseLargeBytes(pending);
       return;
     }
     RecordEntry replaced = context.directory.findRecord(pending.operation.tag());
@@ -96,23 +118,38 @@ final class StoreQueue implements WaitingWrites {
     var store = new PendingStore(pending, version, encrypted, isCached);
     pending.onAbandoned = () -> releaseStore(store);
     waitingBytes += encrypted.ciphertext().length;
-    (store.isUpload() ? uploads : stores).add(store);
+    selectQueue(store).addLast(store);
+    setQueued(store, true);
+  }
+
+  private FairQueue<PendingStore> selectQueue(PendingStore store) {
+    return store.isUpload() ? uploads : store.getRequester().isBulk() ? bulkStores : stores;
+  }
+
+  private void setQueued(PendingStore store, boolean isQueued) {
+    if (store.isQueued != isQueued) {
+      store.isQueued = isQueued;
+      storeCounts.addAmount(store.getRequester(), isQueued ? 1 : -1);
+    }
+  }
+
+  private void releaseLargeBytes(PendingOperation pending) {
+    largeBytes.releaseAmount(pending.operation.requester(), countLargeBytes(pending));
   }
 
   /** Runs when {@code store} is answered without its result. */
   private void releaseStore(PendingStore store) {
-    largeBytes -= countLargeBytes(store.pending);
+    releaseLargeBytes(store.pending);
+    setQueued(store, false);
     waitingBytes -= store.encrypted.ciphertext().length - store.batchedBytes;
     if (store.isUpload()) {
-      uploads.remove(store);
+      uploads.removeElement(store);
       if (store.hasProposedPart) {
         proposer.enqueueCommand(new Command.AbortUpload(store.version), _ -> {});
       }
     }
     // Stores time out in order, so this keeps the queue short while no batch leaves.
-    while (!stores.isEmpty() && stores.element().pending.isFinished()) {
-      stores.remove();
-    }
+    selectQueue(store).removeFinished(store.getRequester(), other -> other.pending.isFinished());
   }
 
   @Override
@@ -123,7 +160,7 @@ final class StoreQueue implements WaitingWrites {
   @Override
   public long getNeededBytes() {
     return Math.min(waitingBytes, PendingStore.MAX_PART_BYTES)
-        + (uploads.isEmpty() ? 0 : UPLOAD_MARGIN_BYTES);
+        + (uploads.isEmpty() && bulkStores.isEmpty() ? 0 : UPLOAD_MARGIN_BYTES);
   }
 
   @Override
@@ -131,43 +168,77 @@ final class StoreQueue implements WaitingWrites {
     var batch = new StoreBatch();
     long now = context.nanoTime();
     long limit = Math.min(maxBytes, admissibleBytes);
-    // The oldest upload goes first once it has waited long, so that stores cannot starve it.
-    PendingStore upload = uploads.peek();
+    PendingStore upload = uploads.findHead();
     boolean isUploadLate =
-        upload != null
-            && now - upload.pending.lastProgressNanos > OperationTracker.TIMEOUT_NANOS / 4;
-    if (isUploadLate && !tryAddUploadPart(batch, limit, now)) {
+        upload != null && now - upload.pending.lastProgressNanos > MAX_YIELD_NANOS;
+    if (isUploadLate && hasCredit(upload) && !tryAddUploadPart(batch, limit, now)) {
       return null;
     }
-    while (!stores.isEmpty()) {
-      PendingStore store = stores.element();
-      if (store.pending.isFinished()) {
-        stores.remove();
-      } else if (delayLimit.shouldDrop(store.pending.arrivalNanos, now)) {
-        tracker.abandonOperation(store.pending, RefusalCause.OVERLOADED);
-      } else if (batch.byteCount + store.getNextPartBytes() <= limit) {
-        batch.addPart(stores.remove(), now);
-      } else {
-        break;
-      }
+    PendingStore bulk = bulkStores.findHead();
+    if (bulk != null
+        && Math.min(now - lastBulkNanos, now - bulk.pending.arrivalNanos) > MAX_YIELD_NANOS
+        && hasCredit(bulk)) {
+      addStores(
+          bulkStores, batch, Math.min(limit, batch.byteCount + bulk.getNextPartBytes()), _ -> true);
     }
-    long uploadLimit = Math.min(maxBytes, admissibleBytes - UPLOAD_MARGIN_BYTES);
+    addStores(stores, batch, limit, _ -> true);
+    long lowerLimit = Math.min(maxBytes, admissibleBytes - UPLOAD_MARGIN_BYTES);
+    // Uploads precede bulk stores, which would leave no room for a part.
     boolean hasRoom = true;
     while (hasRoom) {
-      hasRoom = tryAddUploadPart(batch, uploadLimit, now);
+      hasRoom = hasCredit(uploads.findHead()) && tryAddUploadPart(batch, lowerLimit, now);
     }
+    addStores(bulkStores, batch, lowerLimit, this::hasCredit);
     return batch.parts.isEmpty() ? null : batch;
   }
 
+  private void addStores(
+      FairQueue<PendingStore> queue,
+      StoreBatch batch,
+      long limit,
+      Predicate<PendingStore> mayStart) {
+    long now = context.nanoTime();
+    for (PendingStore store; (store = queue.findHead()) != null; ) {
+      boolean isBulk = store.getRequester().isBulk();
+      if (store.pending.isFinished()) {
+        queue.removeHead();
+      } else if ((isBulk ? bulkDelayLimit : delayLimit)
+          .shouldDrop(store.pending.arrivalNanos, now)) {
+        tracker.abandonOperation(store.pending, RefusalCause.OVERLOADED);
+      } else if (batch.byteCount + store.getNextPartBytes() <= limit && mayStart.test(store)) {
+        if (isBulk) {
+          lastBulkNanos = now;
+          pacer.chargeBytes(store.getRequester(), store.getNextPartBytes());
+        }
+        queue.chargeHead(store.getNextPartBytes());
+        queue.removeHead();
+        setQueued(store, false);
+        batch.addPart(store, now);
+      } else {
+        return;
+      }
+    }
+  }
+
+  private boolean hasCredit(@Nullable PendingStore store) {
+    return store != null
+        && (!pacer.isContended(store.getRequester()) || pacer.getCreditBytes() > 0);
+  }
+
   private boolean tryAddUploadPart(StoreBatch batch, long limit, long nowNanos) {
-    PendingStore upload = uploads.peek();
+    PendingStore upload = uploads.findHead();
     if (upload == null || batch.byteCount + upload.getNextPartBytes() > limit) {
       return false;
     }
-    batch.addPart(uploads.remove(), nowNanos);
+    pacer.chargeBytes(upload.getRequester(), upload.getNextPartBytes());
+    uploads.chargeHead(upload.getNextPartBytes());
+    batch.addPart(upload, nowNanos);
     upload.pending.lastProgressNanos = nowNanos;
     if (upload.getNextPartBytes() > 0) {
-      uploads.add(upload);
+      uploads.requeueHead();
+    } else {
+      uploads.removeHead();
+      setQueued(upload, false);
     }
     return true;
   }
@@ -182,6 +253,7 @@ final class StoreQueue implements WaitingWrites {
   private final class StoreBatch implements BatchContents {
     private final List<Part> parts = new ArrayList<>();
     private final List<LoggedWrite> proposedWrites = new ArrayList<>();
+    private final long startNanos = context.nanoTime();
     private int byteCount;
 
     void addPart(PendingStore store, long nowNanos) {
@@ -218,7 +290,8 @@ final class StoreQueue implements WaitingWrites {
           store.batchedBytes = part.offset;
           waitingBytes += part.byteCount;
           if (part.isLast()) {
-            (store.isUpload() ? uploads : stores).addFirst(store);
+            selectQueue(store).addFirst(store);
+            setQueued(store, true);
           }
         }
       }
@@ -276,7 +349,15 @@ final class StoreQueue implements WaitingWrites {
           throw new IllegalStateException("the directory rejected a logged write");
         }
         if (proposedWrites.get(index) instanceof LoggedWrite.Store) {
-          largeBytes -= pending.isFinished() ? 0 : countLargeBytes(pending);
+          if (!pending.isFinished()) {
+            releaseLargeBytes(pending);
+          }
+          if (countLargeBytes(pending) == 0) {
+            pacer.recordLatency(
+                pending.operation.requester(),
+                BulkPacer.Signal.LOG,
+                context.nanoTime() - startNanos);
+          }
           // The answer may still time out while it waits for the backup.
           pending.onAbandoned = null;
           writes.answerWrite(pending, result, parts.get(index).store);

@@ -8,6 +8,9 @@ public interface MissedBlocks {
   /** Returns the number of blocks that fetches have missed so far. */
   long getMissedCount();
 
+  /** Returns whether bulk work competes with interactive fetches for steps. */
+  boolean hasContendedBulkWork();
+
   /** Removes up to {@code maxCount} waiting blocks, and reserves memory for them in the cache. */
   int[] takeBlocks(int maxCount);
 }

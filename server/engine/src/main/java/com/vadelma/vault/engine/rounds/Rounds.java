@@ -23,6 +23,11 @@ public final class Rounds {
   /** The write-only steps of a round while requests wait for memory or for the retained log. */
   private static final int UNBLOCKING_STEPS = 256;
 
+  // Both limits are a third of the lag of jobs, which run unpaced once half of it is used.
+  private static final int MAX_SMALL_SHARD_RESERVE = 340;
+  private static final int RESERVED_PERIOD_DIVISOR = 24;
+  private static final int RESERVED_ROUNDS = 3;
+
   private final LeaderContext context;
   private final ShardDirectory directory;
   private final Proposer proposer;
@@ -128,7 +133,10 @@ public final class Rounds {
     if (readingCount > headroom || unappliedRoundCount + readingSteps.size() >= MAX_OPEN_ROUNDS) {
       return;
     }
-    int writeOnlyCount = Math.min(computeWriteOnlySteps(), roundDown(headroom - readingCount));
+    int writeOnlyCount =
+        Math.min(
+            computeWriteOnlySteps(),
+            roundDown(Math.min(headroom, countUnreservedSteps(readingCount)) - readingCount));
     int stepCount = readingCount + writeOnlyCount;
     if (stepCount == 0) {
       return;
@@ -141,6 +149,17 @@ public final class Rounds {
     var round =
         new Command.Round(context.drawSeed(Command.SEED_BYTES), readingCount, stepCount, blocks);
     proposer.enqueueCommand(round, result -> onRoundApplied(round, result));
+  }
+
+  /** The write-backs of bulk work leave steps for later rounds, which would else wait for a job. */
+  private int countUnreservedSteps(int readingCount) {
+    int reservedCount =
+        misses.hasContendedBulkWork()
+            ? Math.max(
+                Math.min(RESERVED_ROUNDS * sizer.getBaseSteps(), MAX_SMALL_SHARD_RESERVE),
+                directory.getEvictionPeriod() / RESERVED_PERIOD_DIVISOR)
+            : 0;
+    return Math.max(readingCount, directory.getStepHeadroom() - unappliedStepCount - reservedCount);
   }
 
   private void onRoundApplied(Command.Round round, CommandResult result) {

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.access;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.shard.api.Requester;
 import io.github.bucket4j.Bucket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -142,6 +143,12 @@ public final class Caller {
 
   public String getCredentialId() {
     return credentialId;
+  }
+
+  public Requester getRequester() {
+    // The high bit keeps it apart from the ids of the system's own requesters.
+    long id = Long.MIN_VALUE | Integer.toUnsignedLong(credentialId.hashCode());
+    return new Requester(id, Requester.Priority.INTERACTIVE);
   }
 
   /** Returns the rate limit at each gateway, or 0. */

@@ -9,6 +9,8 @@ import com.vadelma.vault.gateway.audit.Actor;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.network.ApiHeaders;
 import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Requester;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.util.Locale;
@@ -29,6 +31,7 @@ abstract class ApiCall {
   private final boolean credentialsCurrent;
   private final @Nullable Caller caller;
   private final Actor actor;
+  private final Requester requester;
   private boolean needsAvailability;
 
   /** The answer to a request that needs a caller and has none. */
@@ -41,6 +44,10 @@ abstract class ApiCall {
     // credentials never counts as current.
     credentialsCurrent = context.getEnvironment().credentialsCurrent().getAsBoolean();
     caller = findCaller();
+    requester =
+        context
+            .getEnvironment()
+            .selectRequester(caller, head.checkedHeaders.containsKey(CheckedHeader.PRIORITY));
     actor =
         caller == null
             ? new Actor("", "", head.peerAddress, "")
@@ -76,6 +83,15 @@ abstract class ApiCall {
 
   final Actor getActor() {
     return actor;
+  }
+
+  final Requester getRequester() {
+    return requester;
+  }
+
+  /** Runs {@code operation} on behalf of this request's caller. */
+  final void routeOperation(Operation operation, Consumer<Outcome> callback) {
+    context.getRouter().routeOperation(operation.withRequester(requester), callback);
   }
 
   /** Returns whether the request has no valid token. */

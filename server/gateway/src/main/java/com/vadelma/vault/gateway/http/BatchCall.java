@@ -171,11 +171,8 @@ class BatchCall extends ApiCall {
     }
 
     private void routeFetch(int index, int maxBodyBytes, Consumer<Outcome> callback) {
-      context
-          .getRouter()
-          .routeOperation(
-              new Operation.Fetch(computeTag(index), Precondition.NONE, false, maxBodyBytes),
-              callback);
+      routeOperation(
+          new Operation.Fetch(computeTag(index), Precondition.NONE, false, maxBodyBytes), callback);
     }
 
     private RecordTag computeTag(int index) {

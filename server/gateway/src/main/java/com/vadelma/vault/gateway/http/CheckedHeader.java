@@ -22,6 +22,7 @@ enum CheckedHeader {
   PREFER("Prefer"),
   SECURITY_CONTEXT("X-Security-Context"),
   METHOD(ApiHeaders.METHOD),
+  PRIORITY(ApiHeaders.PRIORITY),
   REQUEST_ID(ApiHeaders.REQUEST_ID),
   START_TIME(ApiHeaders.START_TIME),
   WATCH_ABSENCE(ApiHeaders.WATCH_ABSENCE),
@@ -74,6 +75,11 @@ enum CheckedHeader {
       case METHOD -> {
         if (!value.equals(head.method)) {
           throw createFailure("must be PUT or DELETE, on a POST for one record. Correct it.");
+        }
+      }
+      case PRIORITY -> {
+        if (!value.equals(ApiHeaders.BULK_PRIORITY)) {
+          throw createFailure("must be bulk. Remove it from an interactive request.");
         }
       }
       case REQUEST_ID -> {

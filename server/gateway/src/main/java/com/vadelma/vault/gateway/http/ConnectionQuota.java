@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.shard.api.Requester;
 
 /**
  * One connection's use of the memory budget. Past a quarter of the small pool, its bodies are
@@ -18,20 +19,20 @@ final class ConnectionQuota {
   }
 
   /** Returns the size to pass to {@link #releaseBytes}, or {@link #REFUSED}. */
-  synchronized int tryReserve(int bodyBytes) {
+  synchronized int tryReserve(Requester requester, int bodyBytes) {
     boolean withinQuota = smallBytes < budget.getSmallPoolBytes() / 4;
     int chargedBytes =
         withinQuota ? bodyBytes : Math.max(bodyBytes, MemoryBudget.MAX_SMALL_BYTES + 1);
-    if (!budget.tryReserve(chargedBytes)) {
+    if (!budget.tryReserve(requester, chargedBytes)) {
       return REFUSED;
     }
     smallBytes += computeSmallBytes(chargedBytes);
     return chargedBytes;
   }
 
-  synchronized void releaseBytes(int chargedBytes) {
+  synchronized void releaseBytes(Requester requester, int chargedBytes) {
     smallBytes -= computeSmallBytes(chargedBytes);
-    budget.releaseBytes(chargedBytes);
+    budget.releaseBytes(requester, chargedBytes);
   }
 
   private static int computeSmallBytes(int chargedBytes) {

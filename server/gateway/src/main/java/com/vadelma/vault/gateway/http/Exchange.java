@@ -172,7 +172,7 @@ final class Exchange {
 
   /** Replaces this exchange's reservation, which lasts until the response is sent. */
   boolean tryReserve(int bytes) {
-    int chargedBytes = quota.tryReserve(bytes);
+    int chargedBytes = quota.tryReserve(call.getRequester(), bytes);
     if (chargedBytes == ConnectionQuota.REFUSED) {
       return false;
     }
@@ -192,6 +192,7 @@ final class Exchange {
     }
     int chargedBytes =
         quota.tryReserve(
+            call.getRequester(),
             partBytes + bytes <= CHUNK_BYTES ? bytes : Math.max(bytes, CHUNK_BYTES + 1));
     if (chargedBytes == ConnectionQuota.REFUSED) {
       return false;
@@ -207,7 +208,7 @@ final class Exchange {
 
   private void releaseReservation() {
     if (reservedBytes != NOT_RESERVED) {
-      quota.releaseBytes(reservedBytes);
+      quota.releaseBytes(call.getRequester(), reservedBytes);
       reservedBytes = NOT_RESERVED;
     }
   }
@@ -415,7 +416,7 @@ final class Exchange {
     idleSeconds = 0;
     body = Reply.NO_BODY;
     releaseReservation();
-    additionalReservations.forEach(quota::releaseBytes);
+    additionalReservations.forEach(bytes -> quota.releaseBytes(call.getRequester(), bytes));
     additionalReservations = List.of();
     connection.finishRequest(isAnonymous());
     context.removeExchange(this);

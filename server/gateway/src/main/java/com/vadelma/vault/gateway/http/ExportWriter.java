@@ -13,6 +13,7 @@ import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Requester;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +42,7 @@ final class ExportWriter {
   private final ApiEnvironment environment;
   private final ConnectionQuota quota;
   private final Caller caller;
+  private final Requester requester;
   private final Actor actor;
   private final JsonGenerator json;
   private final Queue<Prefetch> prefetches = new ArrayDeque<>();
@@ -60,6 +62,7 @@ final class ExportWriter {
     this.environment = environment;
     this.quota = quota;
     caller = request.requireCaller();
+    requester = environment.selectRequester(caller, true);
     actor = request.actor();
     json = Json.MAPPER.createGenerator(output).setRootValueSeparator(null);
   }
@@ -133,7 +136,7 @@ final class ExportWriter {
 
   private Prefetch startFetch(RecordTag tag) {
     var result = new CompletableFuture<ReservedOutcome>();
-    var fetch = new Operation.Fetch(tag, Precondition.NONE, false);
+    var fetch = new Operation.Fetch(tag, Precondition.NONE, false).withRequester(requester);
     router
         .getLoop()
         .execute(
@@ -144,7 +147,9 @@ final class ExportWriter {
 
   private ReservedOutcome reserveOutcome(Outcome outcome) {
     int chargedBytes =
-        outcome instanceof Outcome.Found found ? quota.tryReserve(found.body().length) : 0;
+        outcome instanceof Outcome.Found found
+            ? quota.tryReserve(requester, found.body().length)
+            : 0;
     return chargedBytes == ConnectionQuota.REFUSED
         ? new ReservedOutcome(new Outcome.Refused(Outcome.RefusalCause.OVERLOADED), 0)
         : new ReservedOutcome(outcome, chargedBytes);
@@ -152,7 +157,7 @@ final class ExportWriter {
 
   private void releaseOutcome(ReservedOutcome outcome) {
     if (outcome.value() instanceof Outcome.Found) {
-      quota.releaseBytes(outcome.chargedBytes());
+      quota.releaseBytes(requester, outcome.chargedBytes());
     }
   }
 

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.shard.api.Requester;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -14,8 +15,10 @@ final class OverloadControl {
   private static final long MAX_REFUSAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LARGE_STORE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private record Source(int shard, Requester requester) {}
+
   private final LongSupplier clock;
-  private final Map<Integer, Long> largeRefusalNanosByShard = new HashMap<>();
+  private final Map<Source, Long> largeRefusalNanos = new HashMap<>();
   private long intervalStartNanos;
   private int refusalCount;
 
@@ -41,16 +44,20 @@ final class OverloadControl {
   }
 
   /** Notes that {@code shard} had no room for a request with {@code bodyBytes}. */
-  void recordShardRefusal(int shard, int bodyBytes) {
+  void recordShardRefusal(int shard, Requester requester, int bodyBytes) {
     if (bodyBytes > MemoryBudget.MAX_SMALL_BYTES) {
-      largeRefusalNanosByShard.put(shard, clock.getAsLong());
+      long now = clock.getAsLong();
+      largeRefusalNanos.values().removeIf(nanos -> now - nanos >= LARGE_STORE_BACKOFF_NANOS);
+      largeRefusalNanos.put(new Source(shard, requester), now);
     }
   }
 
   /** Returns false for a large body that {@code shard} would probably refuse after its upload. */
-  boolean admitsBody(int shard, long bodyBytes) {
+  boolean admitsBody(int shard, Requester requester, long bodyBytes) {
     Long refusalNanos =
-        bodyBytes > MemoryBudget.MAX_SMALL_BYTES ? largeRefusalNanosByShard.get(shard) : null;
+        bodyBytes > MemoryBudget.MAX_SMALL_BYTES
+            ? largeRefusalNanos.get(new Source(shard, requester))
+            : null;
     return refusalNanos == null || clock.getAsLong() - refusalNanos >= LARGE_STORE_BACKOFF_NANOS;
   }
 }

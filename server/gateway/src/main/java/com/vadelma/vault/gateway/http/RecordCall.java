@@ -139,7 +139,7 @@ class RecordCall extends ApiCall {
       checkBodyEndIsProvable();
     }
     shard = context.getRouter().selectShard(tag);
-    if (!context.getOverloadControl().admitsBody(shard, head.contentLength)) {
+    if (!context.getOverloadControl().admitsBody(shard, getRequester(), head.contentLength)) {
       throw new ProblemException(Problem.OVERLOADED);
     }
   }
@@ -224,14 +224,14 @@ class RecordCall extends ApiCall {
                 action == Action.HEAD,
                 Operation.MAX_BODY_BYTES,
                 watchesAbsence());
-    context.getRouter().routeOperation(operation, callback);
+    routeOperation(operation, callback);
   }
 
   /** Answers the request with the {@code outcome} of its operation. */
   void sendOutcome(Outcome outcome, Exchange exchange) {
     Reply reply = toReply(outcome, exchange);
     if (reply.problem() == Problem.OVERLOADED) {
-      context.getOverloadControl().recordShardRefusal(shard, requestBodyBytes);
+      context.getOverloadControl().recordShardRefusal(shard, getRequester(), requestBodyBytes);
     }
     exchange.sendReply(reply);
   }
@@ -239,10 +239,7 @@ class RecordCall extends ApiCall {
   /** Fetches the request's record, which is found only if it still has {@code version}. */
   final void fetchVersion(long version, Consumer<Outcome> callback) {
     var hasVersion = new Precondition(new long[] {version}, null);
-    context
-        .getRouter()
-        .routeOperation(
-            new Operation.Fetch(Objects.requireNonNull(tag), hasVersion, false), callback);
+    routeOperation(new Operation.Fetch(Objects.requireNonNull(tag), hasVersion, false), callback);
   }
 
   private void routeProxiedWrite(byte[] body, Consumer<Outcome> callback) {
@@ -255,13 +252,11 @@ class RecordCall extends ApiCall {
             context
                 .getIdempotencyHash()
                 .computeHash(encodeText(callerName), id, NO_ID, fingerprint));
-    context
-        .getRouter()
-        .routeOperation(
-            action == Action.STORE
-                ? new Operation.Store(recordTag, precondition, key, id, body, mediaType, deadline)
-                : new Operation.Delete(recordTag, precondition, key, deadline),
-            callback);
+    routeOperation(
+        action == Action.STORE
+            ? new Operation.Store(recordTag, precondition, key, id, body, mediaType, deadline)
+            : new Operation.Delete(recordTag, precondition, key, deadline),
+        callback);
   }
 
   /**
@@ -298,17 +293,15 @@ class RecordCall extends ApiCall {
   }
 
   private void routeReservation(Operation reservation, Exchange exchange, Runnable action) {
-    context
-        .getRouter()
-        .routeOperation(
-            reservation,
-            outcome -> {
-              if (outcome instanceof Outcome.PreconditionFailed) {
-                action.run();
-              } else {
-                sendOutcome(outcome, exchange);
-              }
-            });
+    routeOperation(
+        reservation,
+        outcome -> {
+          if (outcome instanceof Outcome.PreconditionFailed) {
+            action.run();
+          } else {
+            sendOutcome(outcome, exchange);
+          }
+        });
   }
 
   /** Applies the request to the id that {@link #decodeId} now returns, if the caller may use it. */
@@ -325,12 +318,11 @@ class RecordCall extends ApiCall {
    * upgrade.
    */
   private void routeStore(byte[] body, Consumer<Outcome> callback) {
-    Router router = context.getRouter();
-    router.routeOperation(
+    routeOperation(
         createStore(body, true),
         outcome -> {
           if (outcome instanceof Outcome.IdempotencyConflict) {
-            router.routeOperation(createStore(body, false), callback);
+            routeOperation(createStore(body, false), callback);
           } else {
             callback.accept(outcome);
           }

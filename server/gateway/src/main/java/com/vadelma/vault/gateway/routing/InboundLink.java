@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Requester;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
@@ -122,7 +123,8 @@ final class InboundLink extends Link {
 
   private void handleOperation(int number, String gateway, Operation operation, int bodyBytes) {
     MemoryBudget budget = environment.budget();
-    if (!budget.tryReserve(bodyBytes)) {
+    Requester requester = operation.requester();
+    if (!budget.tryReserve(requester, bodyBytes)) {
       sendOutcome(number, Router.OVERLOADED);
       return;
     }
@@ -132,7 +134,7 @@ final class InboundLink extends Link {
         operation,
         outcome -> {
           runningOperationCount--;
-          budget.releaseBytes(bodyBytes);
+          budget.releaseBytes(requester, bodyBytes);
           sendOutcome(number, outcome);
         });
   }

@@ -1,7 +1,8 @@
 package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.shard.api.FairBudget;
 import com.vadelma.vault.shard.api.Operation;
-import java.util.concurrent.Semaphore;
+import com.vadelma.vault.shard.api.Requester;
 
 /**
  * Bounds the request and response bodies that a gateway holds. Large bodies have a pool of their
@@ -13,16 +14,17 @@ public final class MemoryBudget {
   /** Charged for the objects of each request, which bounds the number of empty ones. */
   private static final int OVERHEAD_BYTES = 2 << 10;
 
-  private final Semaphore smallPool;
-  private final Semaphore largePool;
+  /** The part of a pool that lies beyond its limit, for requesters that hold little. */
+  private static final int RESERVE_DIVISOR = 4;
+
+  private final FairBudget smallPool;
+  private final FairBudget largePool;
   private final int smallPoolBytes;
-  private final int capacityBytes;
 
   public MemoryBudget(int smallPoolBytes, int largePoolBytes) {
-    smallPool = new Semaphore(smallPoolBytes);
-    largePool = new Semaphore(largePoolBytes);
+    smallPool = new FairBudget(smallPoolBytes, smallPoolBytes / RESERVE_DIVISOR);
+    largePool = new FairBudget(largePoolBytes, largePoolBytes / RESERVE_DIVISOR);
     this.smallPoolBytes = smallPoolBytes;
-    capacityBytes = smallPoolBytes + largePoolBytes;
   }
 
   /** Takes a sixteenth of the heap for small bodies and a quarter for large ones. */
@@ -32,24 +34,38 @@ public final class MemoryBudget {
         Math.clamp(heapBytes / 4, 3 * Operation.MAX_BODY_BYTES, 1 << 30));
   }
 
-  /** Reserves memory for one body, to be returned by {@link #releaseBytes} with the same size. */
+  /** Reserves memory for one body, to be returned by {@link #releaseBytes} with the same values. */
+  public synchronized boolean tryReserve(Requester requester, int bodyBytes) {
+    FairBudget pool = selectPool(bodyBytes);
+    boolean hasRoom = pool.hasRoom(requester, bodyBytes + OVERHEAD_BYTES);
+    if (hasRoom) {
+      pool.addAmount(requester, bodyBytes + OVERHEAD_BYTES);
+    }
+    return hasRoom;
+  }
+
+  public synchronized void releaseBytes(Requester requester, int bodyBytes) {
+    selectPool(bodyBytes).releaseAmount(requester, bodyBytes + OVERHEAD_BYTES);
+  }
+
+  /** Reserves memory for a body whose requester is unknown, such as one that is in transit. */
   public boolean tryReserve(int bodyBytes) {
-    return selectPool(bodyBytes).tryAcquire(bodyBytes + OVERHEAD_BYTES);
+    return tryReserve(Requester.DEFAULT, bodyBytes);
   }
 
   public void releaseBytes(int bodyBytes) {
-    selectPool(bodyBytes).release(bodyBytes + OVERHEAD_BYTES);
+    releaseBytes(Requester.DEFAULT, bodyBytes);
   }
 
   public int getSmallPoolBytes() {
     return smallPoolBytes;
   }
 
-  public int getReservedBytes() {
-    return capacityBytes - smallPool.availablePermits() - largePool.availablePermits();
+  public synchronized int getReservedBytes() {
+    return (int) (smallPool.getTotalAmount() + largePool.getTotalAmount());
   }
 
-  private Semaphore selectPool(int bodyBytes) {
+  private FairBudget selectPool(int bodyBytes) {
     return bodyBytes <= MAX_SMALL_BYTES ? smallPool : largePool;
   }
 }

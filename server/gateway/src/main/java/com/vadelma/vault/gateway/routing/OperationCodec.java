@@ -6,6 +6,7 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Requester;
 import com.vadelma.vault.shard.api.WriteDeadline;
 import com.vadelma.vault.shard.api.WriteEffect;
 import io.netty.buffer.ByteBuf;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The message headers of forwarded operations and outcomes. Record bodies travel beside them.
  *
  * <pre>
- * operation: kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id, media type (stores)
+ * operation: [requester] | kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id, media type (stores)
  *            | start time (writes with a deadline; release 0.3.0 omits and skips it)
+ * requester: kind (1) | id (8) | priority (1); only with the oblivious engine
  * start time: clock id (8) | milliseconds (8)
  * versions:  count (1; -1 if absent) | count x version (8)
  * key:       present (1) | high (8) | low (4) | fingerprint (8)
@@ -34,7 +36,8 @@ final class OperationCodec {
     FETCH,
     FETCH_METADATA,
     STORE,
-    DELETE
+    DELETE,
+    REQUESTER
   }
 
   private enum OutcomeKind {
@@ -51,6 +54,7 @@ final class OperationCodec {
   }
 
   private static final OperationKind[] OPERATION_KINDS = OperationKind.values();
+  private static final Requester.Priority[] PRIORITIES = Requester.Priority.values();
   private static final OutcomeKind[] OUTCOME_KINDS = OutcomeKind.values();
 
   private OperationCodec() {}
@@ -64,6 +68,12 @@ final class OperationCodec {
   }
 
   static void writeOperation(ByteBuf output, Operation operation) {
+    Requester requester = operation.requester();
+    if (!requester.equals(Requester.DEFAULT)) {
+      writeEnum(
+          writeEnum(output, OperationKind.REQUESTER).writeLong(requester.id()),
+          requester.priority());
+    }
     switch (operation) {
       case Operation.Fetch fetch -> {
         writePrefix(
@@ -98,6 +108,16 @@ final class OperationCodec {
 
   static Operation readOperation(ByteBuf input, byte[] body, ClusterClock clock) {
     OperationKind kind = readEnum(input, OPERATION_KINDS);
+    if (kind != OperationKind.REQUESTER) {
+      return readFields(kind, input, body, clock);
+    }
+    var requester = new Requester(input.readLong(), readEnum(input, PRIORITIES));
+    return readFields(readEnum(input, OPERATION_KINDS), input, body, clock)
+        .withRequester(requester);
+  }
+
+  private static Operation readFields(
+      OperationKind kind, ByteBuf input, byte[] body, ClusterClock clock) {
     var tag = new RecordTag(input.readLong(), input.readInt());
     var precondition = new Precondition(readVersions(input), readVersions(input));
     return switch (kind) {
@@ -119,6 +139,7 @@ final class OperationCodec {
               readDeadline(input, clock));
       case DELETE ->
           new Operation.Delete(tag, precondition, readKey(input), readDeadline(input, clock));
+      case REQUESTER -> throw new CorruptedFrameException("the operation has two requesters");
     };
   }
 

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.shard.api.Requester;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,14 +14,14 @@ class ConnectionQuotaTest {
     var stalled = new ConnectionQuota(budget);
 
     int[] charges =
-        IntStream.generate(() -> stalled.tryReserve(60_000))
+        IntStream.generate(() -> stalled.tryReserve(Requester.DEFAULT, 60_000))
             .takeWhile(charge -> charge != ConnectionQuota.REFUSED)
             .toArray();
 
-    assertThat(new ConnectionQuota(budget).tryReserve(60_000)).isEqualTo(60_000);
-    budget.releaseBytes(60_000);
-    IntStream.of(charges).forEach(stalled::releaseBytes);
+    assertThat(new ConnectionQuota(budget).tryReserve(Requester.DEFAULT, 60_000)).isEqualTo(60_000);
+    budget.releaseBytes(Requester.DEFAULT, 60_000);
+    IntStream.of(charges).forEach(bytes -> stalled.releaseBytes(Requester.DEFAULT, bytes));
     assertThat(budget.getReservedBytes()).isZero();
-    assertThat(stalled.tryReserve(1)).isEqualTo(1);
+    assertThat(stalled.tryReserve(Requester.DEFAULT, 1)).isEqualTo(1);
   }
 }

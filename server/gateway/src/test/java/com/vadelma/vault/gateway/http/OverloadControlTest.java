@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.shard.api.Requester;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -21,13 +22,14 @@ class OverloadControlTest {
 
   @Test
   void refusedLargeBodyBrieflyBlocksLargeBodiesOfItsShard() {
-    control.recordShardRefusal(0, 1 << 20);
-    control.recordShardRefusal(1, 2048);
+    control.recordShardRefusal(0, Requester.DEFAULT, 1 << 20);
+    control.recordShardRefusal(1, Requester.DEFAULT, 2048);
 
-    assertThat(control.admitsBody(0, 1 << 20)).isFalse();
-    assertThat(control.admitsBody(0, 2048)).isTrue();
-    assertThat(control.admitsBody(1, 1 << 20)).isTrue();
+    assertThat(control.admitsBody(0, Requester.DEFAULT, 1 << 20)).isFalse();
+    assertThat(control.admitsBody(0, Requester.DEFAULT, 2048)).isTrue();
+    assertThat(control.admitsBody(0, Requester.SPLIT, 1 << 20)).as("another requester").isTrue();
+    assertThat(control.admitsBody(1, Requester.DEFAULT, 1 << 20)).isTrue();
     nowNanos += TimeUnit.SECONDS.toNanos(1);
-    assertThat(control.admitsBody(0, 1 << 20)).isTrue();
+    assertThat(control.admitsBody(0, Requester.DEFAULT, 1 << 20)).isTrue();
   }
 }

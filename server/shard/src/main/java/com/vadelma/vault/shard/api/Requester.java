@@ -4,7 +4,7 @@ package com.vadelma.vault.shard.api;
  * Whose operation this is. A shard divides its queues and memory among requesters. It never reaches
  * the Raft log or a provider.
  *
- * @param id a hash of the credential's name, or a constant for the system's own work
+ * @param id identifies the credential, or is a constant for the system's own work
  */
 public record Requester(long id, Priority priority) {
   public static final Requester DEFAULT = new Requester(0, Priority.INTERACTIVE);
