@@ -43,3 +43,12 @@ and falls to its minimum without freeing a step. The next thing to try is that `
 
 At three times the saturated rate of stores, the goodput was 0.98 of that rate.
 Virtual time has no contention for cores or disks, so this test does not show what the pacer gains.
+
+## Real processes
+
+One run had three gateways, twelve nodes and the clients on three cores of an overloaded machine, where a store of 100 KB took about 0.4 s on an idle shard.
+Beside twelve clients that stored 16 MiB, 2 of another credential's 8 stores were refused and none of its fetches. No attachment finished within 120 s.
+An import of 6,000 records, which began while those uploads still ran, ended without an error, and 5 of the other credential's 12 stores were refused in its first seconds.
+
+That run showed one flaw. Paced uploads wait so long for their turns that each counted as starving, and went before the small stores. Now only a wait of all uploads counts.
+The run was not repeated. Uploads that take turns at the least rate still all finish late; serving each credential's oldest first would finish some.

@@ -64,3 +64,4 @@ Noise in the members delays a decision, as it should. A gateway that has never l
 ## Not measured
 
 The required times at 70% of the sustained rate, the delay of a planned transfer, and the gain on separate machines.
+The scenario `slow-gateway-disk` ran once, on the same three cores with three shards. The shard moved, but the cluster served 5 calls a second and 10 of 51 failed. The other three scenarios have not run.

@@ -59,6 +59,7 @@ final class StoreQueue implements WaitingWrites {
   private final FairBudget largeBytes = new FairBudget(MAX_LARGE_BYTES, MAX_LARGE_BYTES / 4);
   private long waitingBytes;
   private long lastBulkNanos;
+  private long lastUploadNanos;
   private long lastVersion;
 
   StoreQueue(
@@ -71,6 +72,8 @@ final class StoreQueue implements WaitingWrites {
       AbsenceVersions absenceVersions,
       BulkPacer pacer) {
     this.pacer = pacer;
+    lastBulkNanos = context.nanoTime();
+    lastUploadNanos = lastBulkNanos;
     this.context = context;
     this.proposer = proposer;
     this.cache = cache;
@@ -169,8 +172,7 @@ final class StoreQueue implements WaitingWrites {
     long now = context.nanoTime();
     long limit = Math.min(maxBytes, admissibleBytes);
     PendingStore upload = uploads.findHead();
-    boolean isUploadLate =
-        upload != null && now - upload.pending.lastProgressNanos > MAX_YIELD_NANOS;
+    boolean isUploadLate = upload != null && measureUploadWait(upload, now) > MAX_YIELD_NANOS;
     if (isUploadLate && hasCredit(upload) && !tryAddUploadPart(batch, limit, now)) {
       return null;
     }
@@ -190,6 +192,14 @@ final class StoreQueue implements WaitingWrites {
     }
     addStores(bulkStores, batch, lowerLimit, this::hasCredit);
     return batch.parts.isEmpty() ? null : batch;
+  }
+
+  /** Paced uploads all wait long for their turns, so only a wait of their whole class counts. */
+  private long measureUploadWait(PendingStore upload, long nowNanos) {
+    long waitNanos = nowNanos - upload.pending.lastProgressNanos;
+    return pacer.isContended(upload.getRequester())
+        ? Math.min(waitNanos, nowNanos - lastUploadNanos)
+        : waitNanos;
   }
 
   private void addStores(
@@ -233,6 +243,7 @@ final class StoreQueue implements WaitingWrites {
     pacer.chargeBytes(upload.getRequester(), upload.getNextPartBytes());
     uploads.chargeHead(upload.getNextPartBytes());
     batch.addPart(upload, nowNanos);
+    lastUploadNanos = nowNanos;
     upload.pending.lastProgressNanos = nowNanos;
     if (upload.getNextPartBytes() > 0) {
       uploads.requeueHead();
