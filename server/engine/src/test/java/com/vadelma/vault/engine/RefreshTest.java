@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,30 @@ class RefreshTest {
     fixture.scheduler.advanceTime(DEADLINE);
     assertThat(listStoredExtents()).doesNotContainAnyElementsOf(laterExtents);
     fixture.checkAllRecords();
+  }
+
+  @Test
+  void refreshDoesNotHoldTheScheduleToItsOwnRate() {
+    fixture.storeRecords(0, 10_000, 1);
+    // Several scheduled jobs then run at once.
+    fixture.jobNanos = Duration.ofMillis(100).toNanos();
+    long usualStepCount = countStepsUnderLoad();
+    fixture.keyring = fixture.keyring.addGeneration(new SecureRandom());
+    fixture.runUntil(() -> fixture.shard.getDirectory().isRefreshing() && !fixture.shard.getDirectory().hasDirtyBlockBeforeRefresh());
+
+    assertThat(countStepsUnderLoad()).isGreaterThan(usualStepCount * 7 / 10);
+    assertThat(fixture.shard.getDirectory().isRefreshing()).isTrue();
+  }
+
+  /** Returns the steps of one second in which more fetches miss than the jobs allow. */
+  private long countStepsUnderLoad() {
+    long firstStep = fixture.shard.getDirectory().getStepCount();
+    var random = new SplittableRandom(firstStep);
+    for (int count = 0; count < 10_000; count++) {
+      fixture.submit(ShardFixture.createFetch(random.nextInt(10_000)));
+      fixture.scheduler.advanceTime(Duration.ofNanos(100_000));
+    }
+    return fixture.shard.getDirectory().getStepCount() - firstStep;
   }
 
   @Test

@@ -142,7 +142,16 @@ public final class JobSchedule {
   public boolean isRefreshJobDue() {
     return !refresh.isAtEnd()
         && refreshJobCount < (isCreated ? 1 : MAX_CREATION_JOBS)
-        && canPlanJob(refresh.getPartition());
+        && canPlanJob(refresh.getPartition())
+        && !(isCreated && isScheduledJobDue(refresh.getShareIndex(), refresh.getPartition()));
+  }
+
+  /**
+   * The schedule goes first, since it could otherwise never overtake a refresh. A partition has one
+   * job at a time and a refresh runs its jobs in series, so rounds would wait for that series.
+   */
+  private boolean isScheduledJobDue(int shareIndex, Partition partition) {
+    return schedules.get(shareIndex).isDue(partition, getClock(format.getProvider(shareIndex)));
   }
 
   private boolean canPlanJob(Partition partition) {

@@ -65,6 +65,11 @@ final class ProviderSchedule {
     return cycles.getFirst().getDueClock(getNextPartition());
   }
 
+  /** Returns whether this cycle's job for {@code partition} is unplanned, and due by {@code clock}. */
+  boolean isDue(Partition partition, long clock) {
+    return partition.firstBucket >= nextBucket && clock >= cycles.getFirst().getDueClock(partition);
+  }
+
   long getNextDeadline() {
     return getNextDueClock() + cycles.getFirst().lag();
   }
