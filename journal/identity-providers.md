@@ -17,3 +17,16 @@ A change of an issuer's settings first seemed free to end all its running reques
 Such a request now verifies its token again, and goes on if its subject and hospital are the same.
 
 I assumed that Netty refuses a certificate with another one's key. It does not, so renewing the two files one after the other broke every handshake in between. The test found it.
+
+## What a second reader found
+
+None of these gave a token more scopes than it had. All are fixed.
+
+| Defect | Fix |
+| --- | --- |
+| An empty or malformed key set counted as an outage, so a withdrawn key stayed valid for a day. | Any key set replaces the last, and malformed keys are skipped one by one. |
+| A gateway of 0.4.0 would store the document without its issuers, under the same version. A removal could then miss one gateway. | The first issuer needs all gateways to answer as upgraded. |
+| An unpaired surrogate in a setting would have failed the file's checksum at every gateway's next start. | It is refused. |
+| The library skips characters outside Base64, so one valid token had endless variants that each cost a signature check. | The token's form is checked first. |
+| `restore --credential north` also selected the subjects of an issuer named `north`. | All subjects are `north/`. |
+| A signed `"exp": null` threw on the event loop. | It is refused. |

@@ -3,6 +3,11 @@ package com.vadelma.vault.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.vadelma.vault.common.Release;
+import java.util.Set;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
@@ -203,6 +208,8 @@ class IssuerTest extends FakeClusterTestBase {
             signToken(key, createClaims(ALL).subject(null)),
             signToken(key, createClaims(ALL).subject("a\nb")),
             signToken(key, createClaims(ALL).subject("a".repeat(256))),
+            valid + "~",
+            signNullExpiry(signer),
             "..",
             "bnVsbA.bnVsbA.AA",
             "W1tb".repeat(2000) + ".e30.AA");
@@ -211,6 +218,57 @@ class IssuerTest extends FakeClusterTestBase {
     for (int index = 0; index < tokens.size(); index++) {
       assertThat(fetchStatus(tokens.get(index), "absent")).as("token %d", index).isEqualTo(401);
     }
+  }
+
+  private static String signNullExpiry(JWSSigner signer) throws JOSEException {
+    var claims = createClaims(ALL).expirationTime(null).build().toJSONObject(true);
+    var token = new JWSObject(new JWSHeader(JWSAlgorithm.RS256), new Payload(Json.toText(claims)));
+    token.sign(signer);
+    return token.serialize();
+  }
+
+  @Test
+  void firstIssuerNeedsEveryGateway() throws Exception {
+    cluster.send(cluster.createRequest(0, PATH).DELETE());
+    var document = cluster.getFrontEnd(0).getDocuments().getCredentials();
+    assertThat(document.areAllGatewaysNewerThan(Set.of(Release.VERSION))).isFalse();
+    cluster.stopGateway(1);
+
+    assertProblem(cluster.send(createPut(Map.of())), 409, "conflict");
+  }
+
+  @Test
+  void withdrawalOfTheLastUsableKeyEndsItsTokens() throws Exception {
+    var keySet = new AtomicReference<>(new JWKSet(key).toString());
+    HttpServer server = startKeyServer(keySet::get);
+    String token = signToken(key, createClaims(ALL));
+    String unknownToken = signToken(nextKey, createClaims(ALL));
+    try {
+      FakeCluster.waitUntil(() -> fetchStatus(token, "absent") == 404);
+      keySet.set("{\"keys\":[{\"kty\":\"RSA\"},null]}");
+
+      // The unknown key starts the fetch.
+      FakeCluster.waitUntil(
+          () -> fetchStatus(unknownToken, "absent") == 401 && fetchStatus(token, "absent") == 401);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  /** Serves {@code keySet}, and sets the issuer to fetch it. */
+  private HttpServer startKeyServer(Supplier<String> keySet) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/keys",
+        exchange -> {
+          byte[] body = keySet.get().getBytes(UTF_8);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    setIssuer(Map.of("jwks_uri", "http://127.0.0.1:" + server.getAddress().getPort() + "/keys"));
+    return server;
   }
 
   @Test
@@ -244,9 +302,11 @@ class IssuerTest extends FakeClusterTestBase {
         .isEqualTo(201);
     byte[] lines =
         cluster
-            .send(createPost(0, "audit/search", "{'caller':'login','ids':['" + id + "']}"))
+            .send(createPost(0, "audit/search", "{'caller':'login/','ids':['" + id + "']}"))
             .body();
     assertThat(new String(lines, UTF_8)).contains("\"caller\":\"login/" + subject + "\"");
+    lines = cluster.send(createPost(0, "audit/search", "{'caller':'login'}")).body();
+    assertThat(new String(lines, UTF_8)).doesNotContain("login/");
   }
 
   private String finishUpload(Socket socket) throws IOException {
@@ -285,20 +345,10 @@ class IssuerTest extends FakeClusterTestBase {
   @Test
   void rotationAdmitsTheNewKeyAndEndsTheOldOneAndAnOutageKeepsTheKeys() throws Exception {
     var publishedKey = new AtomicReference<JWK>(key);
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/keys",
-        exchange -> {
-          byte[] body = new JWKSet(publishedKey.get()).toString().getBytes(UTF_8);
-          exchange.sendResponseHeaders(200, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
-    server.start();
+    HttpServer server = startKeyServer(() -> new JWKSet(publishedKey.get()).toString());
     String oldToken = signToken(key, createClaims(ALL));
     String newToken = signToken(nextKey, createClaims(ALL));
     try {
-      setIssuer(Map.of("jwks_uri", "http://127.0.0.1:" + server.getAddress().getPort() + "/keys"));
       FakeCluster.waitUntil(() -> fetchStatus(oldToken, "absent") == 404);
       publishedKey.set(nextKey);
       FakeCluster.waitUntil(() -> fetchStatus(newToken, "absent") == 404);
@@ -357,6 +407,7 @@ class IssuerTest extends FakeClusterTestBase {
     List<Map<String, Object>> invalidSettings =
         List.of(
             Map.of("audience", ""),
+            Map.of("audience", "a" + Character.MIN_HIGH_SURROGATE),
             Map.of("jwks", new JWKSet(key).toJSONObject(false)),
             Map.of("jwks", new JWKSet(new RSAKeyGenerator(1024, true).generate()).toJSONObject()),
             Map.of("jwks", Map.of("keys", List.of(1))),

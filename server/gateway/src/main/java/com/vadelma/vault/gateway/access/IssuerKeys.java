@@ -2,6 +2,9 @@ package com.vadelma.vault.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.Stream;
+import com.vadelma.vault.common.Json;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
@@ -40,6 +43,7 @@ public final class IssuerKeys implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(IssuerKeys.class);
   private static final int MAX_JWKS_BYTES = 64 << 10;
   private static final int MIN_RSA_BITS = 2048;
+  private static final String USABLE_KEY = "an EC key, or an RSA key of at least 2048 bits";
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
 
@@ -78,31 +82,38 @@ public final class IssuerKeys implements AutoCloseable {
             : Thread.startVirtualThread(() -> fetchRepeatedly(URI.create(uri), issuer.jwksCa()));
   }
 
-  /** Throws {@link IllegalArgumentException} unless {@code jwks} has only usable public keys. */
+  /** Throws {@link IllegalArgumentException} unless {@code jwks} is public, and has a usable key. */
   public static JWKSet parseKeys(Map<String, Object> jwks) {
+    List<JWK> keys = jwks.get("keys") instanceof List<?> entries ? parseEntries(entries) : List.of();
+    if (keys.stream().anyMatch(JWK::isPrivate)) {
+      throw new IllegalArgumentException("jwks must hold no private or symmetric key");
+    }
+    JWKSet usable = selectUsableKeys(keys);
+    if (usable.isEmpty()) {
+      throw new IllegalArgumentException("jwks must be a key set with " + USABLE_KEY);
+    }
+    return usable;
+  }
+
+  /** Skips malformed entries, so that one cannot hide that other keys were withdrawn. */
+  private static List<JWK> parseEntries(List<?> entries) {
+    return entries.stream().flatMap(IssuerKeys::parseEntry).toList();
+  }
+
+  private static Stream<JWK> parseEntry(Object entry) {
     try {
-      JWKSet keys = JWKSet.parse(jwks);
-      if (keys.containsNonPublicKeys()) {
-        throw new IllegalArgumentException("jwks must hold no private or symmetric key");
-      }
-      return selectUsableKeys(keys);
-    } catch (ParseException e) {
-      throw new IllegalArgumentException(
-          "jwks must be a JSON Web Key Set with an EC key, or an RSA key of at least 2048 bits", e);
+      return Stream.of(JWK.parse(Json.toText(entry)));
+    } catch (ParseException | RuntimeException _) {
+      return Stream.empty();
     }
   }
 
-  private static JWKSet selectUsableKeys(JWKSet keys) throws ParseException {
-    List<JWK> usable =
-        keys.toPublicJWKSet().getKeys().stream()
-            .filter(
-                key ->
-                    key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_BITS))
-            .toList();
-    if (usable.isEmpty()) {
-      throw new ParseException("it has no EC key, and no RSA key of at least 2048 bits", 0);
-    }
-    return new JWKSet(usable);
+  private static JWKSet selectUsableKeys(List<JWK> keys) {
+    return new JWKSet(
+        keys.stream()
+            .filter(key -> key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_BITS))
+            .map(JWK::toPublicJWK)
+            .toList());
   }
 
   /** Throws {@link IllegalArgumentException} if {@code authorityPem} is not a certificate. */
@@ -168,7 +179,7 @@ public final class IssuerKeys implements AutoCloseable {
           new Fetch(
               previous != null && previous.keys().equals(keys) ? previous.keys() : keys,
               System.nanoTime());
-      failure = null;
+      failure = keys.isEmpty() ? "the key set at jwks_uri lacks " + USABLE_KEY : null;
     } catch (IOException e) {
       if (failure == null) {
         LOG.warn("Cannot fetch the keys of issuer {}: {}", name, e.getMessage());
@@ -189,7 +200,10 @@ public final class IssuerKeys implements AutoCloseable {
       if (response.statusCode() != 200) {
         throw new IOException("jwks_uri answered with status " + response.statusCode());
       }
-      return selectUsableKeys(JWKSet.parse(response.body()));
+      if (!(JSONObjectUtils.parse(response.body()).get("keys") instanceof List<?> entries)) {
+        throw new ParseException("keys is not an array", 0);
+      }
+      return selectUsableKeys(parseEntries(entries));
     } catch (ExecutionException e) {
       throw new IOException(
           "the request to jwks_uri failed with %s; check its address, jwks_ca, and the limit of %d bytes"
@@ -201,7 +215,7 @@ public final class IssuerKeys implements AutoCloseable {
       throw new IOException("jwks_uri did not answer in " + FETCH_TIMEOUT.toSeconds() + " s", e);
     } catch (ParseException | RuntimeException e) {
       throw new IOException(
-          "jwks_uri returned no key set with an EC key, or an RSA key of at least 2048 bits", e);
+          "jwks_uri returned no JSON Web Key Set", e);
     } finally {
       call.cancel(true);
     }

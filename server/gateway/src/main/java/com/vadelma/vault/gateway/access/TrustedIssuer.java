@@ -113,13 +113,14 @@ final class TrustedIssuer implements AutoCloseable {
     try {
       JWTClaimsSet claims = processor.process(token, null);
       // The library allows a minute of clock skew, which only nbf needs.
-      if (claims.getExpirationTime().toInstant().toEpochMilli() <= System.currentTimeMillis()) {
+      if (claims.getExpirationTime() == null
+ || claims.getExpirationTime().toInstant().toEpochMilli() <= System.currentTimeMillis()) {
         throw new BadJWTException("expired");
       }
       return claims;
     } catch (BadJWTException _) {
       throw createRefusal("has expired, is not valid yet, lacks exp, or has another aud");
-    } catch (BadJOSEException | JOSEException _) {
+    } catch (BadJOSEException | JOSEException | RuntimeException _) {
       String keyId = token.getHeader().getKeyID();
       if ((keyId == null || keySet.getKeyByKeyId(keyId) == null) && keys.tryRequestRefresh()) {
         throw new TokenRefusedException(

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.access;
 
+import java.util.regex.Pattern;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -28,6 +29,9 @@ public final class TrustedIssuers implements AutoCloseable {
 
   /** A signature is checked on an event loop, which takes up to about 2 ms. */
   private static final int MAX_FAILURES_PER_SECOND = 50;
+
+  /** The library skips other characters, which would give one token endless uncached variants. */
+  private static final Pattern COMPACT_FORM = Pattern.compile("[\\w-]++\\.[\\w-]++\\.[\\w-]++");
 
   private final Cache<String, Caller> callersByTokenHash =
       Caffeine.newBuilder()
@@ -120,7 +124,9 @@ public final class TrustedIssuers implements AutoCloseable {
     // A change of keys or settings must not end the requests that it still allows.
     String token = Objects.requireNonNull(caller.getVerification()).token();
     try {
-      Caller current = findCaller(token, Credentials.hashToken(token), "");
+      // The hash stands for the address, so that no other token's failures count against this one.
+      String tokenHash = Credentials.hashToken(token);
+      Caller current = findCaller(token, tokenHash, tokenHash);
       return current != null && current.hasSameAccess(caller);
     } catch (TokenRefusedException _) {
       return false;
@@ -131,6 +137,9 @@ public final class TrustedIssuers implements AutoCloseable {
     SignedJWT token;
     JWTClaimsSet claims;
     try {
+      if (!COMPACT_FORM.matcher(text).matches()) {
+        throw new ParseException("it is not three parts in Base64url", 0);
+      }
       token = SignedJWT.parse(text);
       claims = token.getJWTClaimsSet();
     } catch (ParseException | RuntimeException _) {

@@ -40,11 +40,11 @@ final class AuditFilter {
             || query.idHashes().contains(AuditEntry.computeIdHash(event, locator)));
   }
 
-  /** An issuer's name selects all its subjects. */
+  /** An issuer's name with a slash selects all its subjects, and no credential of that name. */
   private boolean matchesCaller(String caller) {
     int slashIndex = caller.indexOf('/');
     return matchesText(query.caller(), caller)
-        || (slashIndex > 0 && matchesText(query.caller(), caller.substring(0, slashIndex)));
+        || (slashIndex > 0 && matchesText(query.caller(), caller.substring(0, slashIndex + 1)));
   }
 
   private static boolean matchesText(@Nullable String expected, String actual) {

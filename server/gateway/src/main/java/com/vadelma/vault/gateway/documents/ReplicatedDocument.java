@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.documents;
 
+import java.util.Set;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Proposal;
@@ -168,6 +169,15 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   public boolean areAllGatewaysUpgraded() {
     GatewayQuorum quorum = quorumSource.get();
     return quorum.callAll(releaseMethod, true).size() == quorum.countVoters();
+  }
+
+  /** Returns whether every gateway answers, and none with one of {@code releases}. Blocks. */
+  public boolean areAllGatewaysNewerThan(Set<String> releases) {
+    GatewayQuorum quorum = quorumSource.get();
+    return quorum.callAll(releaseMethod, true).stream()
+            .filter(release -> !releases.contains(release))
+            .count()
+        == quorum.countVoters();
   }
 
   /**

@@ -2,6 +2,8 @@ package com.vadelma.vault.gateway.endpoints;
 
 import static com.vadelma.vault.gateway.endpoints.CredentialRoutes.checkArgument;
 
+import com.vadelma.vault.common.Release;
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.FhirNames;
@@ -83,6 +85,13 @@ public final class IssuerRoutes {
         "the name must be 1 to 63 lowercase letters, digits and hyphens");
     Issuer issuer = request.parseBody(Issuer.class);
     checkIssuer(issuer);
+    // An earlier release would store the same version of the document without its issuers.
+    if (document.get().listIssuers().isEmpty()
+        && !document.areAllGatewaysNewerThan(Release.VERSIONS_BEFORE_0_5)) {
+      throw new ProblemException(
+          Problem.CONFLICT,
+          "The first issuer needs every gateway to answer with release 0.5.0 or later. Start or upgrade them.");
+    }
     document.updateValue(
         current -> {
           CredentialRoutes.checkCallerExists(current, request);
@@ -138,6 +147,10 @@ public final class IssuerRoutes {
   }
 
   private static void checkIssuer(Issuer issuer) {
+    // Such text would change when it is stored, and fail the file's checksum.
+    checkArgument(
+        StandardCharsets.UTF_8.newEncoder().canEncode(Json.MAPPER.valueToTree(issuer).toString()),
+        "an issuer must hold no unpaired surrogate");
     checkArgument(
         Json.toBytes(issuer).length <= MAX_ISSUER_BYTES,
         "an issuer must have at most " + MAX_ISSUER_BYTES + " bytes of JSON");
