@@ -46,7 +46,7 @@ Most ran before the splits, the workers and the comparison of gateways were merg
 
 **The rolling restart** exceeded the five minutes of a command. Each provider node took 75 s, because `safe-to-stop` waits for complete redundancy, and
 a shard in use repairs a node that replies only after `node_replacement_seconds`. That delay keeps late columns from causing repairs, but a node that
-has been unreachable needs none. This is the known issue N-slow-rolling-restart.
+has been unreachable needs none. Repair now starts after 5 s, which `StatusTest` checks in virtual time. `OperationsTest` has not run since.
 
 **The rolled-back provider** caused no wrong answer, but no `page_unreadable` either, which the test demands as its control. The likely cause is that its
 1.4 MB of records fit the engine's least cache of 4 MiB. The test needs more records, or a restart of the gateways. The engine's `ProviderLossTest` checks the promise in virtual time.

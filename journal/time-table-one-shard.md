@@ -76,6 +76,8 @@ A window has a fixed duration and one shard, so the slow requests stand for the 
 1. **A repair limits the shard to about 5,000 steps a second, and refuses requests.** The only run of 120 s at 13,125/s, with workers and 2.2 cores of steal, began during the repair of one extent.
    For its first minute the lag was used up, with 2 to 6 unfinished jobs where 20 to 40 are usual, and 10 finished a second. 56,571 requests were refused. After the repair's end none was, at the same steal.
    The probable cause, not tested: a pass starts at the next scheduled partition, and a partition has one job at a time. So the schedule cannot overtake the pass, whose jobs run one by one.
+   That cause was then confirmed in virtual time: `RefreshTest` took 2,304 steps in a second beside a refresh, and 7,200 without. A refresh now waits at a partition whose scheduled job is due,
+   and the test passes its limit of 70%. No cluster has run since.
    Three repairs began without an injected fault, each after windows with jobs on a leader with steal.
 2. **The shard's thread.** It was 76 to 91% busy at 13,125/s on a quiet host, and the HTTP threads used 0.7 to 0.8 cores. In a profile of 1,006 samples, applying log entries took 45%.
    That includes 30% for starting rounds' reads, of which permutations are 12. Replies took 23%, and admitting requests 10.

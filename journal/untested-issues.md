@@ -16,11 +16,13 @@ These are known from reading, or from the simulation's counts:
 
 - The size of a job's log entry can show in the backup that its evicted blocks lack more than two slots on average.
 - A provider with six nodes, of which two are dead, takes no writes.
-- From 11 machines per provider, a gateway counts as cut off unless nine nodes reply, although arrays need five. That only blocks `safe-to-stop` for gateways.
 - An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.
-- [The leader](engine-leader.md#open) has three more, and [the fault tests](engine-fault-tests.md) list the scenarios that have not run.
+- A provider that lists data that it no longer serves can lose a store that is evicted before rounds meet the loss.
+- Leaders that all last under a second delay erasure.
+- [Independent readings](reviews-of-the-oblivious-engine.md#open-and-without-tests) found 15 more, five of them in the conversion and eight leaks. [The leader](engine-leader.md#open) has three more.
 
-On starved cores, jobs failed and ran again without any fault. The cause was not traced.
+These failed on starved cores, and were not traced: the fault scenarios half-of-gateways-down (twice), gateway-provider-cut (once in two runs) and slow-gateway-disk, `ClusterGrowthTest`,
+and large attachments beside another credential's stores. [The fault tests](engine-fault-tests.md) list the scenarios that have not run.
 
 ## Only with data or nodes of 0.3.0
 

@@ -9,6 +9,7 @@ import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.damage.SlotState;
+import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.Operation;
@@ -219,5 +220,26 @@ class ProviderLossTest {
     runRoundsUntil(() -> getDamage().getIncompleteBlockCount() == stores.size());
 
     assertThat(referenceCounts).anyMatch(count -> count > 128);
+  }
+
+  @Test
+  void supersededLogExtentAndOneSilentNodeDoNotBlockARefill() {
+    loadShardAndWipeProvider(1);
+    listUnreadableIds();
+    fixture.storeRecords(0, RECORD_COUNT, 2);
+    runRoundsUntil(() -> fixture.getStatus().leader().repairBacklogExtents() == 0);
+    flushCache();
+    LogExtent superseded =
+        fixture.shard.getDirectory().listLogExtents().stream()
+            .filter(extent -> getDamage().isSuperseded(extent.name().counter()))
+            .findFirst()
+            .orElseThrow();
+    int nodeId = superseded.layouts().get(1).nodeIds().getFirst();
+    fixture.providers.getNode(nodeId).setLink(MemoryNode.Link.REFUSING);
+    fixture.restartFromCheckpoint();
+    fixture.scheduler.advanceTime(Duration.ofSeconds(5));
+
+    fixture.storeRecords(0, RECORD_COUNT, 3);
+    fixture.checkAllRecords();
   }
 }

@@ -9,6 +9,7 @@ import static com.vadelma.vault.engine.ShardFixture.generateBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings.PadFormat;
+import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
@@ -20,6 +21,7 @@ import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,5 +181,21 @@ class RecordApiTest {
     fixture.runUntil(() -> !outcomes.isEmpty());
 
     checkBody(outcomes.getFirst(), body);
+  }
+
+  @Test
+  void burstOfStoresWithTheLongestConditionsFitsTheRaftLog() {
+    var fixture = new ShardFixture(PadFormat.SEED);
+    fixture.entrySizeListener =
+        size -> assertThat(size).isLessThanOrEqualTo(ReplicatedLog.MAX_ENTRY_BYTES);
+    var random = new SplittableRandom(1);
+    var outcomes = new ArrayList<Outcome>();
+    for (int id = 0; id < 4000; id++) {
+      var precondition = new Precondition(random.longs(64).toArray(), random.longs(64).toArray());
+      fixture.submit(createStore(id, new byte[1], precondition), outcomes::add);
+    }
+    fixture.runUntil(() -> outcomes.size() == 4000);
+
+    assertThat(outcomes).hasOnlyElementsOfType(Outcome.PreconditionFailed.class);
   }
 }

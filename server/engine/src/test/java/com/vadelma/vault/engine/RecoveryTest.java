@@ -19,6 +19,7 @@ import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.storage.backup.BackupName.Kind;
 import com.vadelma.vault.storage.memory.MemoryNode;
 import com.vadelma.vault.storage.memory.MemoryNode.Link;
+import com.vadelma.vault.storage.memory.MemoryProviders;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -296,6 +297,31 @@ class RecoveryTest {
 
     backup.startRecoveredShard();
     assertThat(fixture.execute(createFetch(0))).isInstanceOf(Outcome.NotFound.class);
+  }
+
+  /**
+   * A full backup that ends before the first pads has its marker in a segment that starts later.
+   */
+  @Test
+  void directoryThatLacksOnlyADeleteIsRefusedAlthoughSegmentsWereOpenedOutOfOrder() {
+    fixture.storeRecords(0, 8, 1);
+    backup.advanceMillis(12_000);
+    fixture.providers.setLatency(
+        (node, request) ->
+            MemoryProviders.getDefaultLatencyNanos(request)
+                + (backup.findKind(node.provider(), request) == Kind.PADS ? 20_000_000 : 0)
+                + (BackupFixture.isMarker(request) ? 100_000_000 : 0));
+    fixture.restartFromCheckpoint();
+    backup.advanceMillis(300);
+    fixture.providers.setLatency((_, request) -> MemoryProviders.getDefaultLatencyNanos(request));
+    fixture.execute(createFetch(0));
+    backup.advanceMillis(300);
+    byte[] outdated = fixture.captureCheckpoint();
+    deleteRecord(0);
+    fixture.restoreCheckpoint(outdated);
+    backup.advanceMillis(1000);
+
+    assertThat(fixture.execute(createFetch(0))).isEqualTo(RECOVERY_REQUIRED);
   }
 
   @Test

@@ -87,7 +87,10 @@ class RefreshTest {
     fixture.jobNanos = Duration.ofMillis(100).toNanos();
     long usualStepCount = countStepsUnderLoad();
     fixture.keyring = fixture.keyring.addGeneration(new SecureRandom());
-    fixture.runUntil(() -> fixture.shard.getDirectory().isRefreshing() && !fixture.shard.getDirectory().hasDirtyBlockBeforeRefresh());
+    fixture.runUntil(
+        () ->
+            fixture.shard.getDirectory().isRefreshing()
+                && !fixture.shard.getDirectory().hasDirtyBlockBeforeRefresh());
 
     assertThat(countStepsUnderLoad()).isGreaterThan(usualStepCount * 7 / 10);
     assertThat(fixture.shard.getDirectory().isRefreshing()).isTrue();

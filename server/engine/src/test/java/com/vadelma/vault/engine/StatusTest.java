@@ -13,7 +13,6 @@ import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
 import com.vadelma.vault.storage.memory.MemoryNode;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,7 +106,6 @@ class StatusTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "N-slow-rolling-restart", message = "extents that lack a piece")
   void redundancyReturnsSoonAfterANodeRestartsUnderLoad() {
     fixture.storeRecords(0, 200, 1);
     var node = fixture.providers.getNode(fixture.membership.listActiveNodes(1).getFirst().id());

@@ -149,6 +149,11 @@ final class ComparingSelector implements MemberSelector {
   }
 
   @Override
+  public int countCandidates() {
+    return config.membership().get().gateways().size();
+  }
+
+  @Override
   public Optional<String> findTarget() {
     return Optional.ofNullable(target).map(Target::name);
   }

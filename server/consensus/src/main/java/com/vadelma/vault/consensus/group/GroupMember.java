@@ -305,7 +305,7 @@ final class GroupMember {
 
   /** Reports no state until the seed is accepted, because it would raise the peers' thresholds. */
   private void reviewSeed() throws IOException, InterruptedException {
-    var seedReviewer = new SeedReviewer(storage);
+    var seedReviewer = new SeedReviewer(storage, selector.countCandidates());
     long startNanos = System.nanoTime();
     while (!isClosed) {
       Membership membership = config.membership().get();

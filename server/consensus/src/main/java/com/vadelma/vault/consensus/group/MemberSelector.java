@@ -25,6 +25,11 @@ interface MemberSelector {
     return Optional.empty();
   }
 
+  /** Returns the number of gateways from which members are selected, or 0 if none is. */
+  default int countCandidates() {
+    return 0;
+  }
+
   /** Returns the member that should lead instead of this gateway. */
   default Optional<String> findTarget() {
     return Optional.empty();

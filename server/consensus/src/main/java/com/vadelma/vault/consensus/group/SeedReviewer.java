@@ -28,8 +28,12 @@ final class SeedReviewer {
   /** Empty if the seed's checksum is wrong. */
   private final List<String> seedMembers;
 
-  SeedReviewer(GroupStorage storage) throws IOException {
+  /** The gateways that can replace slow members. Without such moves it is 0. */
+  private final int candidateCount;
+
+  SeedReviewer(GroupStorage storage, int candidateCount) throws IOException {
     this.storage = storage;
+    this.candidateCount = candidateCount;
     seedMembers =
         CheckpointFile.verifyFile(storage.getSeedFile())
             .map(header -> header.configuration().getConfigurationEntry().getPeersList())
@@ -49,7 +53,9 @@ final class SeedReviewer {
         countMembers(logMembers, states, SeedReviewer::hasLog) > logMembers.size() / 2;
     long seededCount = 1 + countMembers(seedMembers, states, SeedReviewer::isSeeded);
     boolean hasSeededMajority = seededCount > seedMembers.size() / 2;
-    if (!hasLogMajority && !hasSeededMajority && !isComplete) {
+    // The seed names the placement, whose majority can be a minority of a group with substitutes.
+    boolean isOldGroupStopped = hasSeededMajority && candidateCount <= seedMembers.size();
+    if (!hasLogMajority && !isOldGroupStopped && !isComplete) {
       return false;
     }
     if (!hasLogMajority

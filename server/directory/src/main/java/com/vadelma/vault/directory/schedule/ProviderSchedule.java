@@ -65,7 +65,9 @@ final class ProviderSchedule {
     return cycles.getFirst().getDueClock(getNextPartition());
   }
 
-  /** Returns whether this cycle's job for {@code partition} is unplanned, and due by {@code clock}. */
+  /**
+   * Returns whether this cycle's job for {@code partition} is unplanned, and due by {@code clock}.
+   */
   boolean isDue(Partition partition, long clock) {
     return partition.firstBucket >= nextBucket && clock >= cycles.getFirst().getDueClock(partition);
   }

@@ -73,6 +73,8 @@ public final class Refill {
         .forEach(rounds::add);
     context.directory.listRetainedLogs().stream()
         .filter(log -> log.startOffset() + countBytes(log) > mark.logOffset())
+        // A superseded extent has no pinned block, and one silent node could block its read.
+        .filter(log -> !context.directory.getDamage().isSuperseded(log.extent().name().counter()))
         .forEach(logs::add);
     LOG.info(
         "shard {}: the new leader reads {} rounds and {} log extents again",

@@ -33,6 +33,9 @@ final class StoreQueue implements WaitingWrites {
   private static final int LARGE_STORE_BYTES = 64 << 10;
   private static final long MAX_LARGE_BYTES = 128L << 20;
 
+  /** Keeps a batch's command below 1 MiB, whatever the preconditions of its stores. */
+  private static final int MAX_BATCH_CONDITION_VERSIONS = 32_768;
+
   /**
    * Uploads and bulk stores leave this much of the log and the cache, so that other stores need not
    * wait.
@@ -215,7 +218,9 @@ final class StoreQueue implements WaitingWrites {
       } else if ((isBulk ? bulkDelayLimit : delayLimit)
           .shouldDrop(store.pending.arrivalNanos, now)) {
         tracker.abandonOperation(store.pending, RefusalCause.OVERLOADED);
-      } else if (batch.byteCount + store.getNextPartBytes() <= limit && mayStart.test(store)) {
+      } else if (batch.byteCount + store.getNextPartBytes() <= limit
+          && batch.conditionVersionCount < MAX_BATCH_CONDITION_VERSIONS
+          && mayStart.test(store)) {
         if (isBulk) {
           lastBulkNanos = now;
           pacer.chargeBytes(store.getRequester(), store.getNextPartBytes());
@@ -266,6 +271,7 @@ final class StoreQueue implements WaitingWrites {
     private final List<LoggedWrite> proposedWrites = new ArrayList<>();
     private final long startNanos = context.nanoTime();
     private int byteCount;
+    private int conditionVersionCount;
 
     void addPart(PendingStore store, long nowNanos) {
       int partBytes = store.getNextPartBytes();
@@ -273,6 +279,7 @@ final class StoreQueue implements WaitingWrites {
       store.pending.trace.enterStage(Stage.PROVIDERS, nowNanos);
       store.batchedBytes += partBytes;
       byteCount += partBytes;
+      conditionVersionCount += store.pending.operation.precondition().countVersions();
       waitingBytes -= partBytes;
     }
 

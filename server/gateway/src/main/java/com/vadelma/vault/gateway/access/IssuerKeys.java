@@ -2,14 +2,13 @@ package com.vadelma.vault.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.stream.Stream;
-import com.vadelma.vault.common.Json;
-import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.vadelma.vault.common.Issuer;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.PemFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -29,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -82,9 +82,12 @@ public final class IssuerKeys implements AutoCloseable {
             : Thread.startVirtualThread(() -> fetchRepeatedly(URI.create(uri), issuer.jwksCa()));
   }
 
-  /** Throws {@link IllegalArgumentException} unless {@code jwks} is public, and has a usable key. */
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code jwks} is public, and has a usable key.
+   */
   public static JWKSet parseKeys(Map<String, Object> jwks) {
-    List<JWK> keys = jwks.get("keys") instanceof List<?> entries ? parseEntries(entries) : List.of();
+    List<JWK> keys =
+        jwks.get("keys") instanceof List<?> entries ? parseEntries(entries) : List.of();
     if (keys.stream().anyMatch(JWK::isPrivate)) {
       throw new IllegalArgumentException("jwks must hold no private or symmetric key");
     }
@@ -111,7 +114,9 @@ public final class IssuerKeys implements AutoCloseable {
   private static JWKSet selectUsableKeys(List<JWK> keys) {
     return new JWKSet(
         keys.stream()
-            .filter(key -> key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_BITS))
+            .filter(
+                key ->
+                    key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_BITS))
             .map(JWK::toPublicJWK)
             .toList());
   }
@@ -214,8 +219,7 @@ public final class IssuerKeys implements AutoCloseable {
     } catch (TimeoutException e) {
       throw new IOException("jwks_uri did not answer in " + FETCH_TIMEOUT.toSeconds() + " s", e);
     } catch (ParseException | RuntimeException e) {
-      throw new IOException(
-          "jwks_uri returned no JSON Web Key Set", e);
+      throw new IOException("jwks_uri returned no JSON Web Key Set", e);
     } finally {
       call.cancel(true);
     }

@@ -114,7 +114,7 @@ final class TrustedIssuer implements AutoCloseable {
       JWTClaimsSet claims = processor.process(token, null);
       // The library allows a minute of clock skew, which only nbf needs.
       if (claims.getExpirationTime() == null
- || claims.getExpirationTime().toInstant().toEpochMilli() <= System.currentTimeMillis()) {
+          || claims.getExpirationTime().toInstant().toEpochMilli() <= System.currentTimeMillis()) {
         throw new BadJWTException("expired");
       }
       return claims;

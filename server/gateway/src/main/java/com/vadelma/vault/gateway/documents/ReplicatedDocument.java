@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway.documents;
 
-import java.util.Set;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Proposal;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;

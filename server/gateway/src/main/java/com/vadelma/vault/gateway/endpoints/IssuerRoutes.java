@@ -2,14 +2,13 @@ package com.vadelma.vault.gateway.endpoints;
 
 import static com.vadelma.vault.gateway.endpoints.CredentialRoutes.checkArgument;
 
-import com.vadelma.vault.common.Release;
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.common.Issuer;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.access.IssuerKeys;
 import com.vadelma.vault.gateway.access.TrustedIssuers;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
@@ -19,6 +18,7 @@ import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +90,8 @@ public final class IssuerRoutes {
         && !document.areAllGatewaysNewerThan(Release.VERSIONS_BEFORE_0_5)) {
       throw new ProblemException(
           Problem.CONFLICT,
-          "The first issuer needs every gateway to answer with release 0.5.0 or later. Start or upgrade them.");
+          "The first issuer needs every gateway to answer with release 0.5.0 or later. Start or"
+              + " upgrade them.");
     }
     document.updateValue(
         current -> {

@@ -88,6 +88,7 @@ final class BackupLog {
     provenPosition = recoverablePosition;
     sentPosition = recoverablePosition;
     timedPosition = tail.getPosition();
+    segments.setMaxInheritedStart(tail.getPosition() + 1);
   }
 
   /** While the log is stopped, only a full backup can continue the backup. */

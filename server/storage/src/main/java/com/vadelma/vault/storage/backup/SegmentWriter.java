@@ -40,6 +40,13 @@ final class SegmentWriter {
   private final List<PendingPut> pendingPuts = new ArrayList<>();
   private final long[] failureNanos = new long[PROVIDER_COUNT];
   private @Nullable BackupExtent segment;
+
+  /**
+   * The highest start of any other segment. {@link BackupEndCheck} reads only the segments that
+   * start last, so the log beyond this position needs a segment that starts beyond it.
+   */
+  private long maxOtherStartPosition;
+
   private int writeCount;
   private int lastClosingProvider;
   private double meanLatencyNanos;
@@ -55,9 +62,15 @@ final class SegmentWriter {
     return Math.clamp((long) (3 * meanLatencyNanos), MIN_LATE_NANOS, MAX_LATE_NANOS);
   }
 
+  /** Records that no earlier leader's segment starts after {@code position}. */
+  void setMaxInheritedStart(long position) {
+    maxOtherStartPosition = position;
+  }
+
   /** Ends the current segment, unless it reaches beyond {@code position}. */
   void closeSegmentUpTo(long position) {
     if (segment != null && segment.lastPosition <= position) {
+      maxOtherStartPosition = Math.max(maxOtherStartPosition, segment.name.position());
       segment.isOpen = false;
       segment = null;
     }
@@ -68,6 +81,8 @@ final class SegmentWriter {
     BackupExtent current = segment;
     if (current != null
         && (current.name.position() > position
+            || (current.name.position() <= maxOtherStartPosition
+                && position > maxOtherStartPosition)
             || writeCount == MAX_SEGMENT_WRITES
             || current.bodyBytes > MAX_SEGMENT_BYTES
             || (current.getAgeNanos() > MIN_SEGMENT_LIFETIME_NANOS

@@ -1,0 +1,43 @@
+# Independent readings of the oblivious engine
+
+Four models that wrote none of it read b5fbe707: the data path, storage with backup and recovery, the converter with splits, and what providers see.
+They ran nothing. The simulation and the leakage suite had found none of these.
+
+## Fixed
+
+| Finding | Test |
+| --- | --- |
+| [An outdated directory served a deleted record](bugs/N-segments-out-of-order.md). | `RecoveryTest` |
+| [A partial recovery could replace a group of substitutes](bugs/N-recovery-beside-substitutes.md). | `SeedReviewerTest` |
+| 2,000 small stores with 128 ETags each made one log entry exceed 2 MiB, which halts the gateway. The paged engine's limit had not been ported. | `RecordApiTest` |
+| A cold leader read log extents that only their damage keeps, so one silent node stopped all jobs. | `ProviderLossTest` |
+
+## Open, and without tests
+
+| Area | Finding | Proposed fix |
+| --- | --- | --- |
+| Conversion | Bundles that still name the paged engine serve a converted cluster as empty, if the gateways' disks are empty too. Their writes are lost. | Check for a served oblivious backup at a paged start and in `recover`. Earlier releases need a paged tombstone extent. |
+| | A gateway that dies at the second barrier does not stop the others' commit. If it then starts as paged, it stores an oblivious checkpoint and halts. `convert` then advises emptying the current disks. | Skip served shards in `checkLogsAreConverted`, and refuse Raft peers of the other engine. |
+| | An uncommitted attempt's backup is activated. After two mistakes of the operator it can serve, and delete newer paged extents. `recover` takes a half-copied attempt for a shard. | Compare the paged backup's position with the converted one. Report an unactivated directory as damage. |
+| | A local conversion writes `VERSION` before its refusals, so their advice to start the earlier release fails. | Check for a split first. |
+| | Removing the node with the highest id after an abandoned attempt blocks `convert` and `abort`. | Skip `checkNodeIds` for an earlier attempt. |
+| Deletes | A repetition with an expiring key is answered without waiting for the backup's proof. | Wait as the first attempt does. |
+| Damage | The guard of `abandon-slots` passes between two batches of returning slots, and after a change of leader. | Refuse until every source has been read without a return. |
+| Leakage | A returned slot is dropped after 14 current periods, but cycles keep an earlier, longer period. The array's deletion then shows whether it was live. | Fix the drop step when the slot returns. |
+| | After `recover`, cover reads repeat the lost ones in order, which separates real slots from unused ones. | Take no reading step before the refresh has ended, or draw unused ranks from the seed. |
+| | Bursts and uploads pad their parts, not their totals. | Pad the total to the ladder. |
+| | Write-only steps follow the exact count of dirty blocks, which overwrites lower. | Use logged cells, as a split's child does. |
+| | The backlog of rounds grows while a provider stalls them. | Track an ideal queue. |
+| | While rounds stall, a delete is a backup batch of its own. | Send a batch at every tick. |
+| | Stores that `disk_full` refuses have no log batch. | Log them as cover. |
+| | Bulk fetches and stores share one credit. | Separate the credits. |
+
+## Tests that are weaker on this engine
+
+A fifth reader compared every changed test. No assertion for the paged engine is weaker. These must be restored before the default changes:
+
+- A quarter of the simulation's seeds exceed the cache, instead of half. Scattered permanent damage is in a third of the seeds that lose data, instead of all.
+- `SLOT_READ_FOLLOWS_COMMIT` admits a read after any `SetDamage` of one rank. `WRITE_FOLLOWS_CONTACT` is off in the simulation of splits.
+- `DamagedSlotTest` withholds a third of the items at the limit, instead of all.
+- `SpaceReturnTest` lacks the two minutes of `ShrinkingStoreTest`. Two acceptance tests have only replacements in memory, two have 4 to 10 times the capacity, and the check of PostgreSQL's row lengths passes without rows.
+- CI runs neither the four scenarios of slow gateways, nor `ArrayErasureTest`, nor a split of a real cluster.
