@@ -46,7 +46,7 @@ Most ran before the splits, the workers and the comparison of gateways were merg
 
 **The rolling restart** exceeded the five minutes of a command. Each provider node took 75 s, because `safe-to-stop` waits for complete redundancy, and
 a shard in use repairs a node that replies only after `node_replacement_seconds`. That delay keeps late columns from causing repairs, but a node that
-has been unreachable needs none. Repair now starts after 5 s, which `StatusTest` checks in virtual time. `OperationsTest` has not run since.
+has been unreachable needs none. Repair now starts after 5 s, which `StatusTest` checks in virtual time.
 
 **The rolled-back provider** caused no wrong answer, but no `page_unreadable` either, which the test demands as its control. The likely cause is that its
 1.4 MB of records fit the engine's least cache of 4 MiB. The test needs more records, or a restart of the gateways. The engine's `ProviderLossTest` checks the promise in virtual time.
@@ -74,3 +74,13 @@ has been unreachable needs none. Repair now starts after 5 s, which `StatusTest`
 | The erasure alert used the oldest extent's age, which grows without end on an idle shard. | The age is limited to the time since the shard last held no dead data. |
 | The space check of drains and splits assumed equal bytes at all providers. With seeded pads, the closing provider holds many times more. | It uses the leaders' own estimate for each provider. |
 | `status`, `safe-to-stop` and the space check assumed 8+2 stripes from 11 machines. | They use 4+2. |
+
+## On eight cores
+
+Eighteen classes ran once on 00221005, unchanged, each on eight cores.
+
+| Classes | Result |
+| --- | --- |
+| `OperationsTest` with its rolling restart, `MembershipTest`, `ShardSplitTest`, `BulkCommandsTest`, `AccessAndAuditTest`, `RestartRuleTest`, `RecoveryCopyTest`, `RevocationTest`, `LostGatewayDiskTest`, `ZoneTest`, `PostgresqlFailoverTest`, `LimitsTest`, `MediaTypeTest`, `OpenApiTest`, `BenchTest`, `DescriptorLimitTest` | Pass |
+| `ClusterGrowthTest` | **Fails** in its last step, after the records and the shards were checked: `verify leakage --provider-logs` exists only for the paged engine. |
+| `DrainTest` | **`leadershipLeavesAndReturnsWithoutAFailedRequest` fails:** a store got 503 `provider_unavailable`. It is not traced. On separate machines, [a transfer to a gateway that had just started](time-table-one-shard.md#faults) failed requests too. |

@@ -117,3 +117,16 @@ That gateway was then downloading checkpoints. The candidates are `/v1/cluster`,
 The pause after a killed leader, and the times of a restart, of `recover` and of a repair, are not measured under load.
 
 One of the simulation's fixed seeds failed `MAKES_PROGRESS` with the new timeouts on the old table of damaged slots, with slots that were lost for good. That was not traced, since the table was replaced for that kind of stall. The seed passes on the new one.
+
+## On sixteen cores
+
+These ran once each on 00221005, with seed 1, 400 records and 4+2 stripes, on sixteen cores beside other tests. All passed.
+So every scenario has now passed at least once, but on several builds. The earlier failures on six cores remain untraced.
+
+| Scenario | Calls | Refused or unknown |
+| --- | --- | --- |
+| shard-split | 13,558 | 1,604 |
+| gateway-provider-cut; broken-gateway-link; half-of-gateways-down | 75,411; 31,912; 9,030 | 656; 4; 977 |
+| rolled-back-provider; torn-tails; kill-replicas | 9,671; 8,635; 16,584 | 513; 552; 518 |
+| slow-gateway-disk; throttled-gateway | 43,565; 45,813 | 44; 0 |
+| lossy-provider-path; dropped-large-puts | 47,915; 43,734 | 0; 3 |

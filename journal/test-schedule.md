@@ -142,3 +142,6 @@ That costs time on a fast host, where four cores were enough. Packing the cores 
 | Ten times C2's thresholds | 842 | No |
 | **C1 alone** | 692 | Yes. Their TLS is native, so they lose no cipher's intrinsics. |
 | C1 alone, without huge pages | 812 | No |
+
+With those cores, and the unit tests first, `.ci/run` on b5fbe707 took 45 min 26 s and 60,401 CPU seconds. The probe still showed the slow state when it began.
+It passed 3,479 tests. Its one failure was an expected failure that another change had fixed.

@@ -18,11 +18,12 @@ These are known from reading, or from the simulation's counts:
 - A provider with six nodes, of which two are dead, takes no writes.
 - An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.
 - A provider that lists data that it no longer serves can lose a store that is evicted before rounds meet the loss.
+- A planned change of leader [can refuse requests](acceptance-on-oblivious-engine.md#on-eight-cores). `DrainTest` shows it, but CI runs that class only on the paged engine.
 - Leaders that all last under a second delay erasure.
 - [Independent readings](reviews-of-the-oblivious-engine.md#open-and-without-tests) found 15 more, five of them in the conversion and eight leaks. [The leader](engine-leader.md#open) has three more.
 
 These failed on starved cores, and were not traced: the fault scenarios half-of-gateways-down (twice), gateway-provider-cut (once in two runs) and slow-gateway-disk, `ClusterGrowthTest`,
-and large attachments beside another credential's stores. [The fault tests](engine-fault-tests.md) list the scenarios that have not run.
+and large attachments beside another credential's stores. The three scenarios [passed on sixteen cores](engine-fault-tests.md#on-sixteen-cores).
 
 ## Only with data or nodes of 0.3.0
 
