@@ -383,7 +383,7 @@ final class Leader implements RecordImporter {
       if (isFull() || (splits.isActive() && !growthLimit.admitsStore(store))) {
         return RefusalCause.DISK_FULL;
       }
-      if (!storage.isWritable()) {
+      if (!storage.mayBecomeWritable()) {
         return RefusalCause.PROVIDER_UNAVAILABLE;
       }
     }

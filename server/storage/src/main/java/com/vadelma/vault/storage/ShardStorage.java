@@ -165,6 +165,15 @@ public final class ShardStorage {
     return health.getUnwritableProviders().isEmpty() && !isBackupStalled();
   }
 
+  /**
+   * Returns whether a store can wait for {@link #isWritable}. A new leader serves once three
+   * providers are listed, and a listing that is still running is no fault of the fourth.
+   */
+  public boolean mayBecomeWritable() {
+    return health.getUnwritableProviders().stream().allMatch(inventory::isAwaitingFirstListing)
+        && !isBackupStalled();
+  }
+
   /** Returns the providers that reply, but at which no array can be written. */
   public List<Integer> getUnwritableProviders() {
     return health.getUnwritableProviders().stream()

@@ -76,6 +76,7 @@ public final class Inventory {
 
   private static final class ListingState {
     boolean isListing;
+    boolean hasOutcome;
     boolean hasFailed;
     boolean isAwaitingBarrier;
     long lastListingNanos;
@@ -109,6 +110,13 @@ public final class Inventory {
   /** Returns whether enough nodes were listed to rule out an empty or outdated directory. */
   public boolean hasCheckedProviders() {
     return hasCoveredProviders && !hasFoundUnknownExtent;
+  }
+
+  /** Returns whether the first listing of a node of {@code provider} is still running. */
+  public boolean isAwaitingFirstListing(int provider) {
+    return table.getNodes(provider).stream()
+        .map(this::getState)
+        .anyMatch(state -> state.isListing && !state.hasOutcome);
   }
 
   public boolean hasFoundUnknownExtent() {
@@ -168,6 +176,7 @@ public final class Inventory {
   private void handleOutcome(StorageNode node, ListingCheck.Outcome outcome) {
     ListingState state = getState(node);
     state.isListing = false;
+    state.hasOutcome = true;
     state.hasFailed = outcome instanceof ListingCheck.Failed;
     if (outcome instanceof ListingCheck.Newer) {
       handleNewerExtent(node);
