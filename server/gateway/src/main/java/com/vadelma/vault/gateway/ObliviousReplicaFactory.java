@@ -30,6 +30,7 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
   private final JobHosting jobs;
   private final Scheduler largeRecordThread;
   private final Scheduler snapshotThread;
+  private final WarmUpRunner warmUp;
 
   /** Adds the threads and connections that all replicas share to {@code resources}. */
   ObliviousReplicaFactory(ReplicaServices services, Resources resources) {
@@ -50,6 +51,13 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
             documents,
             frontEnd.getCallHandlers(),
             services.metrics());
+    warmUp = resources.add(new WarmUpRunner(services, largeRecordThread));
+    warmUp.start();
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return warmUp.isRunning();
   }
 
   @Override

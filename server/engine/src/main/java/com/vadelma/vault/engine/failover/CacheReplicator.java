@@ -261,7 +261,8 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
     }
   }
 
-  private void dropCopy() {
+  /** Empties the cache. No leader may run. */
+  public void dropCopy() {
     cache.clear();
     mark = CopyMark.NONE;
     endStream();

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class Refill {
   private final ArrayDeque<TakenRound> rounds = new ArrayDeque<>();
   private final ArrayDeque<RetainedLog> logs = new ArrayDeque<>();
   private int runningCount = 2 * CONCURRENT_READS;
+  private long startNanos;
 
   public Refill(
       LeaderContext context,
@@ -68,6 +70,7 @@ public final class Refill {
 
   /** Must precede this leader's first round and batch. */
   public void start(CopyMark mark) {
+    startNanos = context.nanoTime();
     context.directory.listWindowRounds().stream()
         .filter(round -> round.getFirstStep() >= mark.step())
         .forEach(rounds::add);
@@ -91,13 +94,22 @@ public final class Refill {
     return runningCount == 0;
   }
 
+  private void finishRead() {
+    if (--runningCount == 0) {
+      LOG.info(
+          "shard {}: the refill took {} ms",
+          context.shard,
+          TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - startNanos));
+    }
+  }
+
   private static int countBytes(RetainedLog log) {
     return Arrays.stream(log.batchCellCounts()).sum() * SHARE_BYTES;
   }
 
   private void readNextChunk() {
     if (rounds.isEmpty()) {
-      runningCount--;
+      finishRead();
       return;
     }
     var chunk = new ArrayList<TakenRound>();
@@ -110,7 +122,7 @@ public final class Refill {
 
   private void readNextLog() {
     if (logs.isEmpty()) {
-      runningCount--;
+      finishRead();
     } else {
       new LogRead(logs.removeLast()).start();
     }
