@@ -53,6 +53,7 @@
               <testIncludes>
                 <include>com/vadelma/vault/provider/**/*.java</include>
                 <include>com/vadelma/vault/simulation/MemoryDisk.java</include>
+                <include>com/vadelma/vault/simulation/PagePool.java</include>
               </testIncludes>
             </configuration>
           </execution>

@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation;
 
+import static com.vadelma.vault.simulation.PagePool.PAGE_BYTES;
 import com.vadelma.vault.provider.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,13 +22,10 @@ public final class MemoryDisk implements Disk {
   private static final int BLOCK_BYTES = 4096;
   private static final int BLOCKS_PER_UNCACHED_BLOCK = 4;
 
-  private static final byte[] NO_BYTES = {};
 
   private final TreeMap<Long, MemoryFile> files = new TreeMap<>();
 
-  /** Most writes are synced before the next, so one buffer serves them all. */
-  private byte[] spareUndoBuffer = NO_BYTES;
-
+  private final PagePool pool;
   private long capacityBytes = Long.MAX_VALUE;
   private long usedBytes;
   private long writtenBytes;
@@ -35,6 +33,14 @@ public final class MemoryDisk implements Disk {
   private long readCount;
   private boolean failsSync;
   private boolean failsReads;
+
+  public MemoryDisk() {
+    this(new PagePool());
+  }
+
+  MemoryDisk(PagePool pool) {
+    this.pool = pool;
+  }
 
   /** Makes writes fail that would take the files' total size above {@code bytes}. */
   public void setCapacityBytes(long bytes) {
@@ -98,11 +104,15 @@ public final class MemoryDisk implements Disk {
   /** Returns the first big-endian long that matches {@code filter}, at any offset of any file. */
   OptionalLong findLong(LongPredicate filter) {
     for (MemoryFile file : files.values()) {
-      var bytes = ByteBuffer.wrap(file.getDurableBytes());
+      var bytes = ByteBuffer.allocate(file.durableSize);
+      readPages(file.durablePages, 0, file.durableSize, bytes);
+      long previous = 0;
       for (int offset = 0; offset <= file.durableSize - Long.BYTES; offset++) {
-        if (filter.test(bytes.getLong(offset))) {
-          return OptionalLong.of(bytes.getLong(offset));
+        long value = bytes.getLong(offset);
+        if ((offset == 0 || value != previous) && filter.test(value)) {
+          return OptionalLong.of(value);
         }
+        previous = value;
       }
     }
     return OptionalLong.empty();
@@ -110,18 +120,29 @@ public final class MemoryDisk implements Disk {
 
   /** Returns a disk that holds what is durable on this one, to roll a node back to. */
   public MemoryDisk copyDurableState() {
-    var copy = new MemoryDisk();
+    var copy = new MemoryDisk(pool);
     files.forEach(
         (number, file) -> {
           MemoryFile target = copy.new MemoryFile();
-          target.cached = file.getDurableBytes();
-          target.isShared = true;
-          file.isShared = true;
+          target.ensureCapacity(file.durableSize);
+          int pageCount = Math.ceilDiv(file.durableSize, PAGE_BYTES);
+          sharePages(file.durablePages, target.durablePages, 0, pageCount);
+          sharePages(file.durablePages, target.cachedPages, 0, pageCount);
           target.setSize(file.durableSize);
           target.durableSize = file.durableSize;
           copy.files.put(number, target);
         });
     return copy;
+  }
+
+  /** Removes all files, and returns their pages to the pool. */
+  void releaseFiles() {
+    for (MemoryFile file : files.values()) {
+      Arrays.stream(file.cachedPages).forEach(pool::releasePage);
+      Arrays.stream(file.durablePages).forEach(pool::releasePage);
+    }
+    files.clear();
+    usedBytes = 0;
   }
 
   @Override
@@ -157,33 +178,50 @@ public final class MemoryDisk implements Disk {
     return Math.max(0, capacityBytes - getUsedBytes());
   }
 
-  private byte[] takeUndoBuffer(int length) {
-    byte[] buffer = spareUndoBuffer;
-    if (buffer.length < length) {
-      return new byte[length];
+  private void readPages(int[] pages, int start, int end, ByteBuffer target) {
+    for (int position = start, length; position < end; position += length) {
+      length = Math.min(end - position, PAGE_BYTES - position % PAGE_BYTES);
+      pool.readPage(pages[position / PAGE_BYTES], position % PAGE_BYTES, length, target);
     }
-    spareUndoBuffer = NO_BYTES;
-    return buffer;
   }
 
-  /**
-   * The bytes that a write has replaced at {@code start}, which are a prefix of {@code oldBytes}.
-   */
-  private record Overwrite(int start, int length, byte[] oldBytes) {}
+  private void writePages(int[] pages, int start, ByteBuffer source) {
+    for (int position = start, length; source.hasRemaining(); position += length) {
+      length = Math.min(source.remaining(), PAGE_BYTES - position % PAGE_BYTES);
+      int index = position / PAGE_BYTES;
+      pages[index] = pool.writePage(pages[index], position % PAGE_BYTES, length, source);
+    }
+  }
+
+  /** Makes {@code targets} refer to the pages of {@code sources} in a range of indexes. */
+  private void sharePages(int[] sources, int[] targets, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      pool.retainPage(sources[index]);
+      pool.releasePage(targets[index]);
+      targets[index] = sources[index];
+    }
+  }
 
   private final class MemoryFile implements File {
     private final BitSet dirtySectors = new BitSet();
     private final BitSet badSectors = new BitSet();
-    private final List<Overwrite> unsyncedOverwrites = new ArrayList<>();
-    private byte[] cached = new byte[0];
 
-    /** Whether a copy of the disk may have the same {@link #cached} array. */
-    private boolean isShared;
+    // Both have the same page at each index that has no dirty sector.
+    private int[] cachedPages = {};
+    private int[] durablePages = {};
 
     private int size;
     private int durableSize;
     private boolean failsWrites;
     private boolean isDeleted;
+
+    private void ensureCapacity(int byteCount) {
+      int pageCount = Math.ceilDiv(byteCount, PAGE_BYTES);
+      if (pageCount > cachedPages.length) {
+        cachedPages = Arrays.copyOf(cachedPages, Math.max(pageCount, 2 * cachedPages.length));
+        durablePages = Arrays.copyOf(durablePages, cachedPages.length);
+      }
+    }
 
     private void setSize(int newSize) {
       usedBytes += isDeleted ? 0 : newSize - size;
@@ -205,7 +243,8 @@ public final class MemoryDisk implements Disk {
       readBytes += buffer.remaining();
       readCount++;
       if (position < size) {
-        buffer.put(cached, (int) position, Math.min(buffer.remaining(), size - (int) position));
+        int end = (int) Math.min(position + buffer.remaining(), size);
+ readPages(cachedPages, (int) position, end, buffer);
       }
     }
 
@@ -234,15 +273,8 @@ public final class MemoryDisk implements Disk {
       if (end - size > getUsableBytes()) {
         throw new IOException("No space left on device");
       }
-      if (end > cached.length) {
-        cached = Arrays.copyOf(cached, Math.max(end, cached.length + cached.length / 2));
-        isShared = false;
-      }
-      copyIfShared();
-      byte[] oldBytes = takeUndoBuffer(end - start);
-      System.arraycopy(cached, start, oldBytes, 0, end - start);
-      unsyncedOverwrites.add(new Overwrite(start, end - start, oldBytes));
-      buffer.get(cached, start, end - start);
+      ensureCapacity(end);
+      writePages(cachedPages, start, buffer);
       dirtySectors.set(start / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
       setSize(Math.max(size, end));
       writtenBytes += end - start;
@@ -254,58 +286,44 @@ public final class MemoryDisk implements Disk {
         throw new UncheckedIOException(new IOException("Input/output error"));
       }
       durableSize = Math.max(durableSize, Math.min(size, dirtySectors.length() * SECTOR_BYTES));
-      dirtySectors.clear();
-      for (Overwrite overwrite : unsyncedOverwrites) {
-        if (overwrite.oldBytes.length > spareUndoBuffer.length) {
-          spareUndoBuffer = overwrite.oldBytes;
-        }
+      finishWrites(cachedPages, durablePages);
+    }
+
+    /** Replaces the pages of {@code discarded} that differ from those of {@code kept}. */
+    private void finishWrites(int[] kept, int[] discarded) {
+      if (!dirtySectors.isEmpty()) {
+        sharePages(
+            kept,
+            discarded,
+            dirtySectors.nextSetBit(0) * SECTOR_BYTES / PAGE_BYTES,
+            Math.ceilDiv(dirtySectors.length() * SECTOR_BYTES, PAGE_BYTES));
+        dirtySectors.clear();
       }
-      unsyncedOverwrites.clear();
     }
 
     @Override
     public void close() {}
 
-    /** The caller must not modify the result. */
-    private byte[] getDurableBytes() {
-      byte[] durable = unsyncedOverwrites.isEmpty() ? cached : cached.clone();
-      for (Overwrite overwrite : unsyncedOverwrites.reversed()) {
-        System.arraycopy(overwrite.oldBytes, 0, durable, overwrite.start, overwrite.length);
-      }
-      return durable;
-    }
-
-    private void copyIfShared() {
-      if (isShared) {
-        cached = cached.clone();
-        isShared = false;
-      }
-    }
-
     private void losePower(RandomGenerator random) {
-      byte[] durable = getDurableBytes();
       for (int sector : dirtySectors.stream().filter(_ -> random.nextBoolean()).toArray()) {
         int start = sector * SECTOR_BYTES;
         int end = Math.min(size, start + SECTOR_BYTES);
-        System.arraycopy(cached, start, durable, start, end - start);
+        var bytes = ByteBuffer.allocate(SECTOR_BYTES);
+        readPages(cachedPages, start, end, bytes);
+        writePages(durablePages, start, bytes.flip());
         durableSize = Math.max(durableSize, end);
       }
-      dirtySectors.clear();
-      unsyncedOverwrites.clear();
-      cached = durable;
+      finishWrites(durablePages, cachedPages);
       setSize(durableSize);
     }
 
     /** The changed byte is durable at once. */
     private void flipBit(int position, int bit) {
-      copyIfShared();
-      cached[position] ^= (byte) (1 << bit);
-      for (Overwrite overwrite : unsyncedOverwrites) {
-        int offset = position - overwrite.start;
-        if (offset >= 0 && offset < overwrite.length) {
-          overwrite.oldBytes[offset] = cached[position];
-        }
-      }
+      var value = ByteBuffer.allocate(1);
+      readPages(cachedPages, position, position + 1, value);
+      value.put(0, (byte) (value.get(0) ^ 1 << bit));
+      writePages(cachedPages, position, value.flip());
+      writePages(durablePages, position, value.flip());
     }
   }
 }

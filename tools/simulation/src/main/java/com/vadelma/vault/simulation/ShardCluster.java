@@ -33,6 +33,7 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
   public final List<G> gateways = new ArrayList<>();
   public final List<SimulatedStorageNode> storageNodes = new ArrayList<>();
 
+  public final PagePool pagePool = new PagePool();
   private Keyring keyring;
   private Membership membership;
 

@@ -37,8 +37,8 @@ public final class SimulatedStorageNode implements SimulatedNode {
   private final StorageMember member;
   private final ShardCluster<?> cluster;
   private StorageSettings settings;
-  private MemoryDisk disk = new MemoryDisk();
-  private MemoryDisk diskImage = new MemoryDisk();
+  private MemoryDisk disk;
+  private MemoryDisk diskImage;
   private SimulatedProcess process;
   private @Nullable StorageService service;
   private long stallEndNanos;
@@ -65,6 +65,8 @@ public final class SimulatedStorageNode implements SimulatedNode {
     this.member = member;
     this.cluster = cluster;
     settings = cluster.getStorageSettings();
+    disk = new MemoryDisk(cluster.pagePool);
+    diskImage = new MemoryDisk(cluster.pagePool);
     process = cluster.createProcess();
     process.kill();
   }
@@ -133,6 +135,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
   }
 
   public void saveDiskImage() {
+    diskImage.releaseFiles();
     diskImage = disk.copyDurableState();
     imageFingerprintsBeforeCorruption = fingerprintsBeforeCorruption;
   }
@@ -143,7 +146,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
   }
 
   void wipeDisk() {
-    disk = new MemoryDisk();
+    disk = new MemoryDisk(cluster.pagePool);
     fingerprintsBeforeCorruption = LongSet.of();
   }
 

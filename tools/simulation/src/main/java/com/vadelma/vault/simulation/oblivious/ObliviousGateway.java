@@ -1,5 +1,9 @@
 package com.vadelma.vault.simulation.oblivious;
 
+import com.vadelma.vault.common.Membership.StorageMember;
+import org.jspecify.annotations.Nullable;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.BufferPut;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
@@ -108,7 +112,7 @@ final class ObliviousGateway implements SimulatedReplica {
               cluster.random.split(),
               keyring,
               membership,
-              cluster.decorator.decorateTransport(network, process),
+              new PutCopier(cluster.decorator.decorateTransport(network, process)),
               StorageMetrics.NONE));
     }
     return cluster.decorator.decorateJobRunner(new LocalJobRunner(workers));
@@ -191,6 +195,35 @@ final class ObliviousGateway implements SimulatedReplica {
       Invariant.ANSWER_FOLLOWS_BARRIER.check(
           cluster.contacts.hasContactedAllProviders(name, arrivalEventNumber),
           () -> name + " answered " + answer + " without a reply of each provider");
+    }
+  }
+
+  /** Copies a put to the heap once, however many nodes receive it. */
+  private static final class PutCopier implements StorageTransport {
+    private final StorageTransport transport;
+    private @Nullable BufferPut lastPut;
+    private Request.@Nullable Put lastCopy;
+
+    PutCopier(StorageTransport transport) {
+      this.transport = transport;
+    }
+
+    @Override
+    public void send(
+        StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
+      transport.send(node, request, timeoutNanos, callback);
+    }
+
+    // A put is immutable, and equals would compare the bytes of a released buffer.
+    @SuppressWarnings("ReferenceEquality")
+    @Override
+    public void sendPut(
+        StorageMember node, BufferPut put, long timeoutNanos, Consumer<Response> callback) {
+      if (put != lastPut || lastCopy == null) {
+        lastPut = put;
+        lastCopy = put.copyToHeap();
+      }
+      send(node, lastCopy, timeoutNanos, callback);
     }
   }
 

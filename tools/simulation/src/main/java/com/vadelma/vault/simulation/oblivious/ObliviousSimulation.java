@@ -103,6 +103,7 @@ public final class ObliviousSimulation {
     counts.put("events", cluster.events.getEventNumber());
     counts.put("steps", cluster.getCommittedDirectory().getStepCount());
     counts.put("put MB", simulation.sumPutBytes() / 1_000_000);
+    cluster.pagePool.recycleSlabs();
     return new SeedReport(cluster.scenario, violations, history, counts);
   }
 
