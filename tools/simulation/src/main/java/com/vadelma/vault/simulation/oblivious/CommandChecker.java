@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation.oblivious;
 
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.RecordTag;
@@ -79,7 +80,7 @@ final class CommandChecker implements SimulatedRaftLog.Listener {
     for (Command command : LogEntryCodec.decodeLogEntry(bytes).commands()) {
       switch (command) {
         case Command.AppendLog append -> checkAppend(gateway, append);
-        case Command.Delete delete -> contacts.checkProposedWrite(gateway, delete.tag());
+        case Command.Delete delete -> contacts.checkProposedDelete(gateway, delete.tag());
         case Command.Finish finish -> checkFinish(finish);
         default -> {}
       }
@@ -156,14 +157,8 @@ final class CommandChecker implements SimulatedRaftLog.Listener {
     addCount(command.getClass().getSimpleName(), 1);
     if (command instanceof Command.Finish finish) {
       lastFinishedJobId = finish.jobId();
-    } else if (command instanceof Command.SetDamage damage && damage.ranks().length == 1) {
-      // One random slot marks an array that listings show to be lost, and is then retried.
-      StoredArray array = directory.findArray(damage.counter());
-      if (array != null) {
-        extents
-            .getState(array.name(), array.provider())
-            .allowRead(keyring.get(), array.layout(), damage.ranks()[0]);
-      }
+    } else if (command instanceof Command.SetDamage damage) {
+      onDamageApplied(damage);
     } else if (command instanceof Command.Delete delete) {
       recovery.onWriteCommitted(
           delete.tag(), delete.key(), ((CommandResult.Deleted) result).result());
@@ -184,6 +179,20 @@ final class CommandChecker implements SimulatedRaftLog.Listener {
       case CommandResult.JobPlanned(PlannedJob job) -> onJobPlanned(job);
       case CommandResult.RoundTaken(TakenRound round) -> onRoundTaken(round);
       default -> {}
+    }
+  }
+
+  /** One random slot marks a pad array that listings show to be lost, and is then retried. */
+  private void onDamageApplied(Command.SetDamage damage) {
+    StoredArray array = directory.findArray(damage.counter());
+    if (array != null
+        && array.provider() != directory.getProviderOfTier(0)
+        && damage.state() == SlotState.MISSING
+        && damage.ranks().length == 1) {
+      ExtentState state = extents.getState(array.name(), array.provider());
+      if (state.isListedAsLost(array.layout())) {
+        state.allowRead(keyring.get(), array.layout(), damage.ranks()[0]);
+      }
     }
   }
 

@@ -15,7 +15,9 @@ final class ContactChecker {
 
   private final Map<Target, LongArrayList> arrivalEventNumbers = new HashMap<>();
 
-  private boolean checksWrites = true;
+
+  /** By record, the event in which the child of a split first allowed its parent to delete it. */
+  private final Map<RecordTag, Long> dropEventNumbers = new HashMap<>();
 
   private record Target(String gateway, RecordTag tag) {}
 
@@ -36,16 +38,23 @@ final class ContactChecker {
     getArrivals(gateway, tag).rem(arrivalEventNumber);
   }
 
-  /** A split proposes writes that no client has sent. */
-  void disableWriteCheck() {
-    checksWrites = false;
+  void onDropAllowed(RecordTag tag, long eventNumber) {
+    dropEventNumbers.putIfAbsent(tag, eventNumber);
+  }
+
+  void checkProposedDelete(String gateway, RecordTag tag) {
+    Long dropEventNumber = dropEventNumbers.get(tag);
+    if (dropEventNumber == null) {
+      checkProposedWrite(gateway, tag);
+    } else {
+      Invariant.WRITE_FOLLOWS_CONTACT.check(
+          hasContactedAllProviders(gateway, dropEventNumber),
+          () -> gateway + " proposed to drop a record before each provider replied");
+    }
   }
 
   /** A command does not name its request, so it counts as the oldest write of its record. */
   void checkProposedWrite(String gateway, RecordTag tag) {
-    if (!checksWrites) {
-      return;
-    }
     LongArrayList arrivals = getArrivals(gateway, tag);
     Invariant.WRITE_FOLLOWS_CONTACT.check(
         !arrivals.isEmpty() && hasContactedAllProviders(gateway, arrivals.removeLong(0)),

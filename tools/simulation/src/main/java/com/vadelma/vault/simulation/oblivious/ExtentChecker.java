@@ -1,5 +1,8 @@
 package com.vadelma.vault.simulation.oblivious;
 
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ArrayLabels;
@@ -127,6 +130,27 @@ final class ExtentChecker implements SimulatedNetwork.Listener {
           () -> "the committed directory refers to " + state);
       state.isDeleted = true;
     }
+  }
+
+  /** Call it when a listing is sent, and pass the reply that the gateway receives to the result. */
+  Consumer<Response.Extents> prepareListingCheck(StorageMember node) {
+    var arrays = new ArrayList<StoredArray>();
+    committed.get().forEachArray(arrays::add);
+    arrays.removeIf(array -> array.provider() != node.provider());
+    return listing -> {
+      var itemCounts = new HashMap<DecodedLabel, Integer>();
+      for (Response.ExtentSummary summary : listing.extents()) {
+        itemCounts.put(decodeLabel(node.provider(), summary.extent()), summary.shareCount());
+      }
+      for (StoredArray array : arrays) {
+        ExtentName name = array.name();
+        var id = new DecodedLabel(name.epoch(), name.counter(), ArrayLabels.EXTENT_INDEX);
+        if (itemCounts.getOrDefault(id, 0)
+            < array.slotCount() / (StoredArray.ITEM_SLOTS * array.layout().width())) {
+          getState(name, node.provider()).lackingNodeIds.set(node.id());
+        }
+      }
+    };
   }
 
   @Override

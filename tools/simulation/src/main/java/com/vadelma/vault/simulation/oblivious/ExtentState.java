@@ -28,6 +28,9 @@ final class ExtentState {
   /** By item index, the first 8 bytes of the item, which are part of a slot's tag. */
   final Map<Integer, Long> fingerprints = new HashMap<>();
 
+  /** The nodes whose listings have lacked an item of the finished array. */
+  final BitSet lackingNodeIds = new BitSet();
+
   /**
    * The slots that a get may select, as stripe and slot within the item. A reconstruction reads the
    * same slot of all columns.
@@ -58,6 +61,10 @@ final class ExtentState {
     int offset = layout.width() > 1 ? column : 0;
     return IntStream.range(0, slotCount / (StoredArray.ITEM_SLOTS * layout.width()))
         .allMatch(stripe -> items.get(stripe * INDEXES_PER_STRIPE + offset));
+  }
+
+  boolean isListedAsLost(Layout layout) {
+    return layout.nodeIds().stream().filter(id -> !lackingNodeIds.get(id)).count() < layout.width();
   }
 
   void selectRank(Keyring keyring, Layout layout, int rank) {

@@ -61,6 +61,10 @@ final class ObliviousGateway implements SimulatedReplica {
     StorageTransport shardTransport =
         (node, request, timeoutNanos, callback) -> {
           long sentEventNumber = cluster.events.getEventNumber();
+          Consumer<Response.Extents> listingCheck =
+              request instanceof Request.ListExtents
+                  ? cluster.extents.prepareListingCheck(node)
+                  : _ -> {};
           network.send(
               node,
               request,
@@ -68,6 +72,9 @@ final class ObliviousGateway implements SimulatedReplica {
               response -> {
                 if (response instanceof Response.Reply) {
                   cluster.contacts.onReplyReceived(name, node.provider(), sentEventNumber);
+                }
+                if (response instanceof Response.Extents listing) {
+                  listingCheck.accept(listing);
                 }
                 callback.accept(response);
               });

@@ -47,9 +47,8 @@ final class ObliviousScenarios {
             random.nextInt(3) > 0 ? 1 : 60),
         random.nextInt(5) == 0 ? 5 : 3,
         NODE_COUNTS.get(random.nextInt(NODE_COUNTS.size())),
-        // From about 450 records on, the records exceed the least cache. Such a run takes three
-        // times the CPU time, and cold leaders make the others miss too.
-        random.nextInt(4) > 0 ? random.nextInt(8, 200) : random.nextInt(450, 900),
+        // From about 450 records on, the records exceed the least cache.
+        random.nextBoolean() ? random.nextInt(8, 200) : random.nextInt(450, 900),
         random.nextInt(1, 17),
         0,
         MICROSECONDS.toNanos(latencyMicros),

@@ -140,9 +140,7 @@ public final class ObliviousSimulation {
       if (episode == EPISODE_COUNT - 1
           && cluster.scenario.kind() == Scenario.Kind.PROVIDER_DATA_LOSS) {
         losesProvider = cluster.random.nextInt(3) > 0;
-        if (!losesProvider) {
-          recorder.recordEvent(cluster.damager.damageSlots(true));
-        }
+        recorder.recordEvent(cluster.damager.damageSlots(true));
         hasLostSlots = true;
       }
       runEpisode(unreliableNodes);

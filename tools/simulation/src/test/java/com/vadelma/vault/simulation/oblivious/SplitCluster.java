@@ -1,5 +1,7 @@
 package com.vadelma.vault.simulation.oblivious;
 
+import com.vadelma.vault.engine.split.SplitRequest;
+import com.vadelma.vault.engine.split.SplitCodec;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.HashClass;
 import com.vadelma.vault.directory.Ownership;
@@ -48,7 +50,6 @@ final class SplitCluster {
               () -> shardIndex == 0,
               () -> listHandovers(shardIndex),
               decorator.apply(this::sendRequest));
-      shard.contacts.disableWriteCheck();
       shards.add(shard);
     }
     startShard(root);
@@ -154,17 +155,47 @@ final class SplitCluster {
 
   private CompletableFuture<byte[]> sendRequest(int child, byte[] request) {
     var result = new CompletableFuture<byte[]>();
+    SplitRequest.Body body = SplitCodec.decodeRequest(request).body();
     sendMessage(
         () -> {
+          ObliviousCluster shard = shards.get(child);
+          ObliviousGateway gateway = shard.drawLeader();
+          for (RecordTag tag : listWrittenTags(body)) {
+            shard.contacts.onWriteArrived(gateway.getName(), tag, root.events.getEventNumber());
+          }
           var _ =
-              shards
-                  .get(child)
-                  .drawLeader()
+              gateway
                   .getShard()
                   .handleSplitRequest(request)
-                  .thenAccept(reply -> sendMessage(() -> result.complete(reply)));
+                  .thenAccept(
+                      reply ->
+                          sendMessage(
+                              () -> {
+                                recordAllowedDrops(child, body);
+                                result.complete(reply);
+                              }));
         });
     return result;
+  }
+
+  private static List<RecordTag> listWrittenTags(SplitRequest.Body body) {
+    return switch (body) {
+      case SplitRequest.PutRecord put -> List.of(put.tag());
+      case SplitRequest.PutCover cover -> List.of(cover.put().tag());
+      case SplitRequest.FillPlaceholder fill -> List.of(fill.put().tag());
+      case SplitRequest.RemoveRecord removal -> List.of(removal.tag());
+      default -> List.of();
+    };
+  }
+
+  /** A parent deletes a moved record only after it has asked the child about it. */
+  private void recordAllowedDrops(int child, SplitRequest.Body body) {
+    for (Edge edge : EDGES) {
+      if (edge.handover().child() == child && body instanceof SplitRequest.ListPlaceholders list) {
+        ContactChecker contacts = shards.get(edge.parent()).contacts;
+        list.tags().forEach(tag -> contacts.onDropAllowed(tag, root.events.getEventNumber()));
+      }
+    }
   }
 
   private void sendMessage(Runnable delivery) {
