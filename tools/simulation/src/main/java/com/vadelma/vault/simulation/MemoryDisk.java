@@ -1,6 +1,7 @@
 package com.vadelma.vault.simulation;
 
 import static com.vadelma.vault.simulation.PagePool.PAGE_BYTES;
+
 import com.vadelma.vault.provider.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,6 @@ public final class MemoryDisk implements Disk {
   private static final int SECTOR_BYTES = 512;
   private static final int BLOCK_BYTES = 4096;
   private static final int BLOCKS_PER_UNCACHED_BLOCK = 4;
-
 
   private final TreeMap<Long, MemoryFile> files = new TreeMap<>();
 
@@ -244,7 +244,7 @@ public final class MemoryDisk implements Disk {
       readCount++;
       if (position < size) {
         int end = (int) Math.min(position + buffer.remaining(), size);
- readPages(cachedPages, (int) position, end, buffer);
+        readPages(cachedPages, (int) position, end, buffer);
       }
     }
 

@@ -77,9 +77,9 @@ public final class PagePool {
     if (freePages.isEmpty()) {
       byte[] slab = FREE_SLABS.poll();
       slabs.add(slab == null ? new byte[PAGES_PER_SLAB * PAGE_BYTES] : slab);
-      referenceCounts.size(slabs.size() * PAGES_PER_SLAB);
-      for (int count = 1; count <= PAGES_PER_SLAB; count++) {
-        freePages.push(referenceCounts.size() - count);
+      for (int count = 0; count < PAGES_PER_SLAB; count++) {
+        freePages.push(slabs.size() * PAGES_PER_SLAB - 1 - count);
+        referenceCounts.add(0);
       }
     }
     int page = freePages.popInt();

@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation;
 
+import static java.util.concurrent.CompletableFuture.runAsync;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.vadelma.vault.history.History;
@@ -8,8 +9,9 @@ import com.vadelma.vault.simulation.oblivious.ObliviousSimulation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.Executors;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
@@ -17,6 +19,7 @@ import java.util.stream.LongStream;
 public final class SimulationMain {
   private static final int PROGRESS_SEEDS = 100;
 
+  private static final String FAILED_SEEDS = "failed seeds";
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private SimulationMain() {}
@@ -34,31 +37,38 @@ public final class SimulationMain {
     long firstSeed = Long.parseLong(arguments[1]);
     long seedCount = Long.parseLong(arguments[2]);
     Map<String, Long> totals = new ConcurrentSkipListMap<>();
-    var failedCount = new LongAdder();
-    LongStream.range(firstSeed, firstSeed + seedCount)
-        .parallel()
-        .forEach(
-            seed -> {
-              long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-              SeedReport report = runSeed.apply(seed);
-              totals.merge(
-                  "CPU ms",
-                  NANOSECONDS.toMillis(THREADS.getCurrentThreadCpuTime() - startCpuNanos),
-                  Long::sum);
+    // A parallel stream would leave cores idle while its last ranges of seeds run.
+    try (var executor = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      LongStream.range(firstSeed, firstSeed + seedCount)
+          .mapToObj(
+              seed -> runAsync(() -> runAndReport(runSeed, seed, seedCount == 1, totals), executor))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    long failedCount = totals.getOrDefault(FAILED_SEEDS, 0L);
+    System.out.printf("%d of %d seeds failed; %s%n", failedCount, seedCount, totals);
+    System.exit(failedCount == 0 ? 0 : 1);
+  }
 
-              if (seedCount == 1) {
-                printDetails(report);
-              }
-              if (!report.violations().isEmpty()) {
-                failedCount.increment();
-                System.out.printf(
-                    "seed %d (%s) FAILED %s%n",
-                    seed, report.scenario().kind(), report.violations().getFirst().formatReport());
-              }
-              addTotals(totals, report);
-            });
-    System.out.printf("%d of %d seeds failed; %s%n", failedCount.sum(), seedCount, totals);
-    System.exit(failedCount.sum() == 0 ? 0 : 1);
+  private static void runAndReport(
+      LongFunction<SeedReport> runSeed,
+      long seed,
+      boolean printsDetails,
+      Map<String, Long> totals) {
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    SeedReport report = runSeed.apply(seed);
+    long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+    totals.merge("CPU ms", NANOSECONDS.toMillis(cpuNanos), Long::sum);
+    if (printsDetails) {
+      printDetails(report);
+    }
+    if (!report.violations().isEmpty()) {
+      totals.merge(FAILED_SEEDS, 1L, Long::sum);
+      System.out.printf(
+          "seed %d (%s) FAILED %s%n",
+          seed, report.scenario().kind(), report.violations().getFirst().formatReport());
+    }
+    addTotals(totals, report);
   }
 
   private static SeedReport runPagedSeed(long seed) {

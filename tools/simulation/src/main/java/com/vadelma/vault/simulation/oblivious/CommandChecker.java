@@ -1,6 +1,5 @@
 package com.vadelma.vault.simulation.oblivious;
 
-import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.RecordTag;
@@ -12,6 +11,7 @@ import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.commands.LoggedWrite;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;

@@ -15,7 +15,6 @@ final class ContactChecker {
 
   private final Map<Target, LongArrayList> arrivalEventNumbers = new HashMap<>();
 
-
   /** By record, the event in which the child of a split first allowed its parent to delete it. */
   private final Map<RecordTag, Long> dropEventNumbers = new HashMap<>();
 

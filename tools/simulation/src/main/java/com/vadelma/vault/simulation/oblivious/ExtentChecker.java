@@ -1,13 +1,11 @@
 package com.vadelma.vault.simulation.oblivious;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.extents.ExtentName;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -17,10 +15,12 @@ import com.vadelma.vault.simulation.SimulatedNetwork;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

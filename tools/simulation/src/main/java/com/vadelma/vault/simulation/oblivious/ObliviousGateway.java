@@ -1,12 +1,9 @@
 package com.vadelma.vault.simulation.oblivious;
 
-import com.vadelma.vault.common.Membership.StorageMember;
-import org.jspecify.annotations.Nullable;
-import com.vadelma.vault.protocol.Request;
-import com.vadelma.vault.protocol.BufferPut;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.consensus.WarmState;
@@ -16,6 +13,8 @@ import com.vadelma.vault.engine.EngineEnvironment;
 import com.vadelma.vault.engine.ObliviousShard;
 import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.engine.jobs.LocalJobRunner;
+import com.vadelma.vault.protocol.BufferPut;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.CacheMemory;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway that runs the production replica of one shard, with two worker threads. */
 final class ObliviousGateway implements SimulatedReplica {

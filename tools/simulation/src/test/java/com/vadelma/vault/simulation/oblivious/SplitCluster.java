@@ -1,11 +1,11 @@
 package com.vadelma.vault.simulation.oblivious;
 
-import com.vadelma.vault.engine.split.SplitRequest;
-import com.vadelma.vault.engine.split.SplitCodec;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.HashClass;
 import com.vadelma.vault.directory.Ownership;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.engine.split.SplitCodec;
+import com.vadelma.vault.engine.split.SplitRequest;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.simulation.Invariant;
