@@ -14,6 +14,8 @@ The paged engine is to be deleted, and the data of releases 0.1.0 to 0.4.0 must 
 | Whether finished shards are kept across attempts | Receipts per shard; convert all again | All again. A receipt is valid only if no log has changed and no other gateway has converted the shard since. The price is one more outage of the same length. |
 | Who deletes the old extents | The command, after the commit; the leaders | The leaders. A leader that serves proves that a majority has committed, it reaches nodes that return later, and the outage is shorter. |
 | How a leader knows that it may delete | A file on the gateway's disk; a new command; the activation that splits have | The activation. It is in the directory and its backup, so it cannot outlive the converted records. A gateway with empty disks and an edited `engine` serves an empty shard, and deletes nothing. |
+| How the providers show the commit | The paged position in the new backup; a check for a served new backup at each paged start; a paged extent without contents | That tombstone. Only it stops releases that already exist, which take it for a newer backup. It also tells `recover` a committed attempt from an abandoned one, without a new field. |
+| When a gateway may serve | After its own commit; after every gateway's | After every gateway's, by one more barrier. Otherwise a gateway that died at the barrier could still start as paged. |
 | Fragments | A temporary file; one scan with unbounded memory; further scans | Further scans. No body may reach a gateway's disk, and the shuffle pool scatters a record's fragments over the shard. |
 | The comparison | Digests of what was submitted; fetching every record through a cold leader | Fetching. The first proves nothing about what providers hold. |
 | Unreadable records | Placeholders without asking; consent | Consent, as a count. A paged record is unreadable only until its provider restores a disk, and the conversion makes that permanent. A silent node always stops the conversion. |

@@ -10,17 +10,16 @@ They ran nothing. The simulation and the leakage suite had found none of these.
 | [An outdated directory served a deleted record](bugs/N-segments-out-of-order.md). | `RecoveryTest` |
 | [A partial recovery could replace a group of substitutes](bugs/N-recovery-beside-substitutes.md). | `SeedReviewerTest` |
 | 2,000 small stores with 128 ETags each made one log entry exceed 2 MiB, which halts the gateway. The paged engine's limit had not been ported. | `RecordApiTest` |
+| [Paged bundles served a converted cluster as empty, and an uncommitted attempt could be recovered](bugs/N-conversion-without-commit-record.md). | `ConversionRefusalTest`, `InterruptedConversionTest` |
+| A gateway that died before its commit could start as paged beside converted ones, and `convert` then advised emptying the current disks. | `InterruptedConversionTest` |
+| A local conversion wrote `VERSION` before it refused a split, so the earlier release could not finish that split. | `ConversionRefusalTest` |
+| Removing the node with the highest id after an abandoned attempt blocked `convert` and `abort`. | `ConversionRefusalTest` |
 | A cold leader read log extents that only their damage keeps, so one silent node stopped all jobs. | `ProviderLossTest` |
 
 ## Open, and without tests
 
 | Area | Finding | Proposed fix |
 | --- | --- | --- |
-| Conversion | Bundles that still name the paged engine serve a converted cluster as empty, if the gateways' disks are empty too. Their writes are lost. | Check for a served oblivious backup at a paged start and in `recover`. Earlier releases need a paged tombstone extent. |
-| | A gateway that dies at the second barrier does not stop the others' commit. If it then starts as paged, it stores an oblivious checkpoint and halts. `convert` then advises emptying the current disks. | Skip served shards in `checkLogsAreConverted`, and refuse Raft peers of the other engine. |
-| | An uncommitted attempt's backup is activated. After two mistakes of the operator it can serve, and delete newer paged extents. `recover` takes a half-copied attempt for a shard. | Compare the paged backup's position with the converted one. Report an unactivated directory as damage. |
-| | A local conversion writes `VERSION` before its refusals, so their advice to start the earlier release fails. | Check for a split first. |
-| | Removing the node with the highest id after an abandoned attempt blocks `convert` and `abort`. | Skip `checkNodeIds` for an earlier attempt. |
 | Deletes | A repetition with an expiring key is answered without waiting for the backup's proof. | Wait as the first attempt does. |
 | Damage | The guard of `abandon-slots` passes between two batches of returning slots, and after a change of leader. | Refuse until every source has been read without a return. |
 | Leakage | A returned slot is dropped after 14 current periods, but cycles keep an earlier, longer period. The array's deletion then shows whether it was live. | Fix the drop step when the slot returns. |

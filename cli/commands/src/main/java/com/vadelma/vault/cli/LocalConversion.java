@@ -52,8 +52,17 @@ final class LocalConversion {
         converts
             ? "Converting the cluster to the oblivious engine..."
             : "Deleting the data of an interrupted conversion...");
+    // Only the earlier release can finish a split, and it refuses a directory that this one has
+    // opened.
+    if (converts) {
+      GatewayConversion.checkNoSplit(bundles);
+    }
+    cluster.stopAll();
+    if (converts) {
+      GatewayConversion.checkNoSplit(bundles);
+    }
     options.overrideSettings(new SettingsOverrides(commonSettings));
-    restartProviders(LocalCluster.open(directory, options));
+    startProviders(LocalCluster.open(directory, options));
     try (var conversion = new GatewayConversion(bundles, new ConversionProgress())) {
       if (converts) {
         conversion.convertCluster(conversionOptions);
@@ -70,9 +79,7 @@ final class LocalConversion {
     return overrides.values().get("engine") == Engine.OBLIVIOUS;
   }
 
-  /** Stops all nodes, so that the provider nodes run this release and take changed options. */
-  private static void restartProviders(LocalCluster cluster) throws IOException {
-    cluster.stopAll();
+  private static void startProviders(LocalCluster cluster) throws IOException {
     List<String> names =
         cluster.getNodes().stream()
             .filter(node -> node.provider() != null)

@@ -2,8 +2,8 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.gateway.GatewayRecovery;
+import com.vadelma.vault.gateway.RestoredShard;
 import com.vadelma.vault.gateway.membership.MembershipChange;
-import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

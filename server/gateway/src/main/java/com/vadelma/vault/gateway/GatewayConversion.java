@@ -47,11 +47,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Gives the conversion of stopped paged gateways their documents, threads and connections. */
 public final class GatewayConversion implements AutoCloseable {
@@ -96,11 +98,7 @@ public final class GatewayConversion implements AutoCloseable {
   /** Converts the cluster, together with the same call at its other gateways. */
   public ConversionPlan convertCluster(ConversionOptions options)
       throws IOException, InterruptedException {
-    if (shardMap.hasUnfinishedSplit()) {
-      throw new ConfigException(
-          "the split to %d shards is unfinished; start the earlier release until it has finished"
-              .formatted(shardMap.countShards()));
-    }
+    checkNoSplit(shardMap);
     checkNodeReleases();
     if (options.allowsBackup()) {
       for (GatewayFiles gateway : gateways) {
@@ -109,6 +107,27 @@ public final class GatewayConversion implements AutoCloseable {
       }
     }
     return createConversion().convertCluster(options);
+  }
+
+  /** Throws if the files of {@code bundles} show an unfinished split. Needs no running node. */
+  public static void checkNoSplit(List<Path> bundles) {
+    readNewestFile(bundles.stream()).ifPresent(GatewayConversion::checkNoSplit);
+  }
+
+  private static void checkNoSplit(ShardMap map) {
+    if (map.hasUnfinishedSplit()) {
+      throw new ConfigException(
+          "the split to %d shards is unfinished; start the earlier release until it has finished"
+              .formatted(map.countShards()));
+    }
+  }
+
+  private static Optional<ShardMap> readNewestFile(Stream<Path> directories) {
+    return directories
+        .map(directory -> directory.resolve(ShardMapFile.FILE_NAME))
+        .filter(Files::exists)
+        .map(ShardMapFile::read)
+        .max(Comparator.comparingLong(ShardMap::version));
   }
 
   /** Deletes what an uncommitted conversion has written. */
@@ -181,11 +200,8 @@ public final class GatewayConversion implements AutoCloseable {
   /** Writes no file, since releases before 0.4.0 could not read it. */
   private ShardMap readNewestShardMap() {
     ShardMap newest =
-        listConfigs().stream()
-            .map(gateway -> gateway.membershipFile().resolveSibling(ShardMapFile.FILE_NAME))
-            .filter(Files::exists)
-            .map(ShardMapFile::read)
-            .max(Comparator.comparingLong(ShardMap::version))
+        readNewestFile(
+                listConfigs().stream().map(gateway -> gateway.membershipFile().resolveSibling("")))
             .orElse(ShardMap.createInitial(config.shardCount()));
     return new DocumentBackup<>(DocumentType.SHARD_MAP, keyring, config.shardSettings(), transport)
         .readNewestValue(newest, membership);

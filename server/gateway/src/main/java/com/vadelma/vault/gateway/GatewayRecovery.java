@@ -24,9 +24,9 @@ import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.gateway.membership.NodeProbe;
 import com.vadelma.vault.gateway.routing.ShardMap;
+import com.vadelma.vault.migration.converter.Tombstones;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
-import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -137,9 +137,10 @@ public final class GatewayRecovery {
       BackupLoader loader =
           shard ->
               config.shardSettings().engine() == Engine.OBLIVIOUS
-                  ? convertResult(ShardRecovery.recoverShard(shard, keyring, membership, transport))
-                  : BackupRestorer.restoreShard(
-                      shard, config.shardSettings(), keyring, membership, transport);
+                  ? loadShard(shard, keyring, membership, transport)
+                  : convertResult(
+                      BackupRestorer.restoreShard(
+                          shard, config.shardSettings(), keyring, membership, transport));
       List<Integer> shards = selectShards(shardCount, options);
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
@@ -179,9 +180,25 @@ public final class GatewayRecovery {
     }
   }
 
-  private static RestoredShard convertResult(ShardRecovery.RecoveredShard recovered) {
+  private static RestoredShard convertResult(BackupRestorer.RestoredShard paged) {
+    return new RestoredShard(
+        paged.checkpoint(),
+        paged.lastTerm(),
+        paged.recoveryCount(),
+        paged.recordCount(),
+        paged.backupTime(),
+        paged.keyGeneration(),
+        paged.damage(),
+        paged.children());
+  }
+
+  private static RestoredShard loadShard(
+      int shard, Keyring keyring, Membership membership, StorageTransport transport)
+      throws IOException {
+    var recovered = ShardRecovery.recoverShard(shard, keyring, membership, transport);
     var directory = recovered.state().directory();
     var backup = recovered.backup();
+    new Tombstones(keyring, membership, transport).checkBackupIsCommitted(shard, backup.lastTerm());
     return new RestoredShard(
         recovered.state().captureCheckpoint(),
         backup.lastTerm(),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.gateway.routing.ShardMap;
-import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

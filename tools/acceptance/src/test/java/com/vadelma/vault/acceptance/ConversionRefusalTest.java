@@ -8,15 +8,20 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.VaultException;
+import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.gateway.GatewayConversion;
 import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.gateway.routing.ShardMap;
@@ -30,6 +35,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -56,6 +62,7 @@ class ConversionRefusalTest {
           .anyMatch(message -> message.contains("ended at another gateway"));
 
       assertThat(cluster.listExtents(Engine.OBLIVIOUS)).isNotEmpty();
+      checkAbortWithoutLastNode(cluster);
       assertThat(runAtEachGateway(cluster, GatewayConversion::abortConversion)).isEmpty();
       assertThat(cluster.listExtents(Engine.OBLIVIOUS)).isEmpty();
 
@@ -67,8 +74,51 @@ class ConversionRefusalTest {
 
       VaultClient client = cluster.startGateways();
       assertRecords(cluster, client, lostIds);
+      cluster.waitUntilPagedExtentsAreDeleted();
       cluster.stopGateways();
       checkServedShardIsNotConvertedAgain(cluster, pagedConfig);
+    }
+  }
+
+  @Test
+  void localClusterInASplitStaysUsableForItsRelease() throws IOException {
+    Path directory = TestCluster.createDirectory();
+    var paged = new SettingsOverrides(Map.of("engine", "paged"));
+    var nodes = LocalCluster.open(directory, TestCluster.createOptions().overrideSettings(paged));
+    try (nodes) {
+      Path versionFile = Files.writeString(directory.resolve(Release.FILE_NAME), "0.4.0\n");
+      ShardMapFile.writeDurably(
+          ShardMap.createInitial(2).planSplit(4),
+          nodes.getNode("g1").bundleDirectory().resolve(ShardMapFile.FILE_NAME));
+
+      CommandResult result =
+          TestCluster.runVadelma(
+              new byte[0],
+              List.of("cluster", "start", "--set=engine=oblivious", "--dir=" + directory));
+
+      assertThat(result.errorText()).contains("the split to 4 shards is unfinished");
+      assertThat(versionFile).hasContent("0.4.0");
+      assertThat(nodes.getDataDirectory("p0-n0")).doesNotExist();
+    } finally {
+      DurableFiles.deleteRecursively(directory);
+    }
+  }
+
+  /** An abandoned attempt has arrays on a node that the earlier release may remove afterwards. */
+  private static void checkAbortWithoutLastNode(InProcessCluster cluster) throws Exception {
+    Membership all = MembershipFile.read(cluster.getBundle("g0").resolve("membership.json"));
+    ObjectNode tree = Json.MAPPER.valueToTree(all);
+    tree.put("version", all.version() + 1).withArray("nodes").remove(all.nodes().size() - 1);
+    writeMembership(cluster, Json.MAPPER.convertValue(tree, Membership.class));
+    assertThat(runAtEachGateway(cluster, GatewayConversion::abortConversion)).isEmpty();
+    writeMembership(cluster, all);
+  }
+
+  private static void writeMembership(InProcessCluster cluster, Membership membership)
+      throws IOException {
+    for (Path bundle : cluster.listGatewayBundles()) {
+      GatewayConfig config = GatewayConfig.load(bundle);
+      MembershipFile.writeDurably(config.membershipFile(), membership, config.clusterId());
     }
   }
 
@@ -110,6 +160,8 @@ class ConversionRefusalTest {
     LocalCluster.open(cluster.getDirectory(), new LocalClusterOptions());
     assertThat(cluster.getBundle("g0").resolve(GatewayConfig.FILE_NAME))
         .hasBinaryContent(pagedConfig);
+    cluster.assertRecoveryIsRequired();
+    cluster.deleteGatewayDisks();
     assertThatThrownBy(() -> cluster.convertCluster(InProcessCluster.FROM_BACKUP))
         .hasMessageContaining("converted already");
     try (var conversion =

@@ -137,6 +137,13 @@ final class InProcessCluster implements AutoCloseable {
 
   /** Returns a client once every shard is served. */
   VaultClient startGateways() throws IOException {
+    VaultClient started = openGateways();
+    assertThat(Polling.waitUntil(TIMEOUT, () -> isReady(started))).as("all are ready").isTrue();
+    return started;
+  }
+
+  /** Returns a client at once. */
+  private VaultClient openGateways() throws IOException {
     for (Path bundle : listGatewayBundles()) {
       gateways.add(GatewayNode.start(GatewayConfig.load(bundle), Instrumentation.NONE));
     }
@@ -145,8 +152,27 @@ final class InProcessCluster implements AutoCloseable {
             ClientConfig.readClusterFile(nodes.getClusterFile())
                 .setRetryTimeout(Duration.ofMinutes(1)));
     client = started;
-    assertThat(Polling.waitUntil(TIMEOUT, () -> isReady(started))).as("all are ready").isTrue();
     return started;
+  }
+
+  /** Starts the gateways, and checks that their leaders refuse a store. */
+  void assertRecoveryIsRequired() throws IOException {
+    VaultClient writer = openGateways();
+    boolean isRefused =
+        Polling.waitUntil(
+            TIMEOUT,
+            () -> {
+              try {
+                var reply =
+                    writer.send(0, ApiRequest.forRecord("PUT", "lost").withBody(new byte[1]));
+                assertThat(reply.getStatus()).isGreaterThanOrEqualTo(500);
+                return reply.getText().contains("recover");
+              } catch (VaultException _) {
+                return false;
+              }
+            });
+    assertThat(isRefused).isTrue();
+    stopGateways();
   }
 
   private boolean isReady(VaultClient prober) {
@@ -187,7 +213,7 @@ final class InProcessCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the extents of {@code engine} that each node lists. */
+  /** Returns the extents of {@code engine} that each node lists, without the tombstones. */
   Map<StorageMember, List<Label>> listExtents(Engine engine) throws IOException {
     GatewayConfig config = GatewayConfig.load(listGatewayBundles().getFirst());
     Map<StorageMember, List<Label>> extents = new HashMap<>();
@@ -197,7 +223,9 @@ final class InProcessCluster implements AutoCloseable {
             engine == Engine.PAGED
                 ? new PagedKeys(shard, keyring).getOwner(node.provider())
                 : new ArrayLabels(keyring, shard, node.provider()).getOwner();
-        listLabels(node, owner)
+        Label tombstone = new PagedKeys(shard, keyring).getTombstone(node.provider());
+        listLabels(node, owner).stream()
+            .filter(label -> !label.equals(tombstone))
             .forEach(label -> extents.computeIfAbsent(node, _ -> new ArrayList<>()).add(label));
       }
     }

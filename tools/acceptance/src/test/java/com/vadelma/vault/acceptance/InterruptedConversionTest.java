@@ -3,6 +3,7 @@ package com.vadelma.vault.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
@@ -10,6 +11,7 @@ import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.common.DataDirectory;
+import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.MembershipFile;
@@ -18,6 +20,9 @@ import com.vadelma.vault.consensus.ratis.StoredLog;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.gateway.GatewayConversion;
+import com.vadelma.vault.gateway.GatewayRecovery;
+import com.vadelma.vault.gateway.RestoredShard;
+import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.migration.converter.ConversionListener.CommitStep;
 import com.vadelma.vault.migration.converter.ConversionListener.ShardStep;
 import com.vadelma.vault.migration.reader.PagedShard;
@@ -33,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -83,8 +89,12 @@ class InterruptedConversionTest {
       cluster.stopGateways();
       checkOldDisksAreRefused(cluster, oldDisks);
 
+      Path lastDisks = copyGatewayDisks(cluster, "last-disks");
+      byte[] pagedConfig =
+          Files.readAllBytes(cluster.getBundle("g1").resolve(GatewayConfig.FILE_NAME));
       for (ShardStep step : ShardStep.values()) {
         interruptAt(cluster, step);
+        checkAttemptIsNotRecovered(cluster);
       }
       checkCommitIsCompleted(cluster);
 
@@ -96,7 +106,49 @@ class InterruptedConversionTest {
       assertRecords(client);
       checkCredential(cluster, token);
       checkAuditLog(client);
+      cluster.stopGateways();
+      checkOldDisksLoseNothing(cluster, lastDisks, pagedConfig);
     }
+  }
+
+  /** The operator has edited the engine of a bundle, and has emptied its disk. */
+  private static void checkAttemptIsNotRecovered(InProcessCluster cluster) {
+    ObjectNode tree = Json.MAPPER.valueToTree(GatewayConfig.load(cluster.getBundle("g0")));
+    tree.put("data_directory", cluster.getDirectory().resolve("empty-disk").toString());
+    tree.withObjectProperty("shard_settings").put("engine", "oblivious").put("pad_format", "seed");
+    var configs = List.of(Json.MAPPER.convertValue(tree, GatewayConfig.class));
+    var options = new GatewayRecovery.Options(Set.of(), false, true, true);
+    assertThatThrownBy(
+            () -> GatewayRecovery.recoverGateways(configs, options, new QuietRecoveryListener()))
+        .hasMessageContaining("no conversion of it was committed");
+  }
+
+  private static final class QuietRecoveryListener implements GatewayRecovery.Listener {
+    @Override
+    public void onMembershipUpdated(String gatewayName, MembershipChange change) {}
+
+    @Override
+    public void onShardRestored(int shard, RestoredShard restored) {}
+  }
+
+  /** All gateways run on paged disks and bundles, and then one returns to its current disk. */
+  private static void checkOldDisksLoseNothing(
+      InProcessCluster cluster, Path oldDisks, byte[] pagedConfig) throws Exception {
+    var settings = Json.fromBytes(pagedConfig, ObjectNode.class).get("shard_settings");
+    Path currentDisks = copyGatewayDisks(cluster, "converted-disks");
+    cluster.deleteGatewayDisks();
+    for (String name : cluster.nodes.getGatewayNames()) {
+      Files.move(oldDisks.resolve(name), cluster.nodes.getDataDirectory(name));
+      Path configFile = cluster.getBundle(name).resolve(GatewayConfig.FILE_NAME);
+      ObjectNode config = Json.readFile(configFile, ObjectNode.class);
+      config.set("shard_settings", settings);
+      Json.writeFileDurably(configFile, config);
+    }
+    cluster.assertRecoveryIsRequired();
+    DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory("g0"));
+    Files.move(currentDisks.resolve("g0"), cluster.nodes.getDataDirectory("g0"));
+    // The other logs have grown, which is no reason to give up the only current disk.
+    cluster.convertCluster(InProcessCluster.OPTIONS);
   }
 
   private void storeRecords(VaultClient client) {
@@ -199,8 +251,10 @@ class InterruptedConversionTest {
   private static void checkCommitIsCompleted(InProcessCluster cluster) throws Exception {
     for (CommitStep step : CommitStep.values()) {
       interruptAt(cluster, step);
-      if (step == CommitStep.SEED_GROUPS) {
-        GatewayConfig config = GatewayConfig.load(cluster.getBundle("g1"));
+      if (step == CommitStep.COMMIT_FORMAT || step == CommitStep.SEED_GROUPS) {
+        // While g1 can still start with the paged engine, g0 must not start with the new one.
+        String name = step == CommitStep.COMMIT_FORMAT ? "g0" : "g1";
+        GatewayConfig config = GatewayConfig.load(cluster.getBundle(name));
         assertThatThrownBy(() -> DataDirectory.open(config)).hasMessageContaining("unfinished");
       }
     }

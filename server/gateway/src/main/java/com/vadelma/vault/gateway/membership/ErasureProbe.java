@@ -75,8 +75,9 @@ record ErasureProbe(StorageTransport transport, Supplier<Keyring> keyringSource,
 
   /** The extents from before a conversion hold every record that the shard had then. */
   private ListingRule createConversionRule(StorageMember node, int shard) {
-    long owner = new PagedKeys(shard, keyringSource.get()).getOwner(node.provider());
-    return new ListingRule(owner, _ -> true);
+    var keys = new PagedKeys(shard, keyringSource.get());
+    Label tombstone = keys.getTombstone(node.provider());
+    return new ListingRule(keys.getOwner(node.provider()), label -> !label.equals(tombstone));
   }
 
   /** Which of the extents of one shard at one provider must be gone. */

@@ -7,6 +7,7 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.migration.reader.PagedKeys;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -48,6 +49,14 @@ class ObliviousErasureTest {
   void erasureIsNotConfirmedWhileAnExtentFromBeforeAConversionRemains() {
     pagedExtents = List.of(new Response.ExtentSummary(new Label(1, 2), 1, 0));
     assertThat(isConfirmedWith(7, ArrayLabels.packIndex(120, ArrayLabels.EXTENT_INDEX))).isFalse();
+  }
+
+  @Test
+  void tombstoneOfAConversionDelaysNoErasure() {
+    Label tombstone = new PagedKeys(0, keyring).getTombstone(NODE.provider());
+    pagedExtents = List.of(new Response.ExtentSummary(tombstone, 1, 0));
+
+    assertThat(isConfirmedWith(7, ArrayLabels.packIndex(120, ArrayLabels.EXTENT_INDEX))).isTrue();
   }
 
   private boolean isConfirmedWith(long... words) {

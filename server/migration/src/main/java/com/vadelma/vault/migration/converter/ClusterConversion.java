@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -22,11 +23,13 @@ import org.jspecify.annotations.Nullable;
  * the lock of its data directory throughout. Blocks.
  *
  * <pre>
- * exchange the logs' ends -> convert the own shards -> barrier -> commit -> barrier
+ * exchange the logs' ends -> convert the own shards -> barrier -> commit the format -> barrier
+ *   -> write the tombstones -> seed the groups -> update the bundles -> barrier
  * </pre>
  *
  * No gateway commits before all shards are converted. So if one has committed, a repetition only
- * commits the others, and otherwise it converts all shards again.
+ * commits the others, and otherwise it converts all shards again. No gateway can start with the new
+ * format while another can still start with the old one.
  */
 public final class ClusterConversion {
   /** A node that has just started refuses deletions until two gateways have probed it. */
@@ -62,12 +65,26 @@ public final class ClusterConversion {
               cluster.membership(), cluster.shardCount(), cluster.replicaCount(), options, reports);
       convertShards(plan, options);
     } else {
-      plan.checkLogsAreConverted(reports);
+      if (cluster.getTombstones().isConversionCommitted()) {
+        // A disk without the commit is an old copy, whose leaders have served nothing since.
+        for (GatewayFiles gateway : gateways) {
+          if (!gateway.isCommitted()) {
+            gateway.discardAttempt();
+          }
+        }
+      } else {
+        plan.checkLogsAreConverted(reports);
+      }
       listener.onNotice("An earlier run has converted all shards, and began to commit them.");
     }
     exchange.exchangeReports(localReports);
     for (GatewayFiles gateway : gateways) {
-      gateway.commitPlan(plan, listener);
+      gateway.commitFormat(plan, listener);
+    }
+    exchange.exchangeReports(localReports);
+    cluster.getTombstones().writeDurably(cluster.shardCount());
+    for (GatewayFiles gateway : gateways) {
+      gateway.installShards(plan, listener);
     }
     exchange.exchangeReports(localReports);
     return plan;
@@ -100,7 +117,7 @@ public final class ClusterConversion {
     for (StorageMember node : cluster.membership().nodes()) {
       long owner = new ArrayLabels(cluster.keyring(), shard, node.provider()).getOwner();
       int failureCount = 0;
-      while (!OwnerExtents.deleteExtents(cluster.transport(), node, owner).join()) {
+      while (!OwnerExtents.deleteExtents(cluster.transport(), node, owner, Set.of()).join()) {
         if (++failureCount == MAX_DELETION_ATTEMPTS) {
           throw new IOException(
               "node %s has not deleted the new extents; start it, and repeat the command"

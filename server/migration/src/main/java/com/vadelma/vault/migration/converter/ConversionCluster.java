@@ -23,6 +23,10 @@ public record ConversionCluster(
     EngineFactory engineFactory,
     int shardThreadCount) {
 
+  Tombstones getTombstones() {
+    return new Tombstones(keyring, membership, transport);
+  }
+
   /** Provides the threads and connections of one shard's engine. */
   public interface EngineFactory {
     EngineHandle openEngine(int shard, ShardSettings obliviousSettings);

@@ -95,7 +95,7 @@ public record ConversionPlan(PadFormat padFormat, double dummyRatio, List<ShardP
       for (var log : collectLogs(reports, plan.shard()).entrySet()) {
         if (plan.log() == null || StoredLog.Summary.ORDER.compare(log.getValue(), plan.log()) > 0) {
           throw new IOException(
-              "gateway %s has changed shard %d since the conversion that the gateways %s have committed; give those an empty data directory and their earlier gateway.json, and repeat the command"
+              "gateway %s has changed shard %d since the conversion that the gateways %s have committed; those have served nothing since, so move their data directories aside, and repeat the command"
                   .formatted(
                       log.getKey(),
                       plan.shard(),

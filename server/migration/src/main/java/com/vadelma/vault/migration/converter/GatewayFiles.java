@@ -67,7 +67,7 @@ public final class GatewayFiles implements AutoCloseable {
     return Files.exists(dataDirectory.resolve(PLAN_FILE));
   }
 
-  private boolean isCommitted() {
+  boolean isCommitted() {
     return directory.readPadFormat() != null;
   }
 
@@ -121,8 +121,8 @@ public final class GatewayFiles implements AutoCloseable {
     DurableFiles.syncDirectory(stagingDirectory);
   }
 
-  /** Switches the gateway to the converted shards. It can be interrupted and repeated. */
-  void commitPlan(ConversionPlan plan, ConversionListener listener) throws IOException {
+  /** From now on no gateway starts on this directory, until {@link #installShards} has ended. */
+  void commitFormat(ConversionPlan plan, ConversionListener listener) throws IOException {
     listener.onCommitStep(config.name(), CommitStep.COMMIT_FORMAT);
     if (!isCommitted()) {
       // A gateway whose disk was lost after the shards were converted has no such directory.
@@ -130,6 +130,10 @@ public final class GatewayFiles implements AutoCloseable {
       Json.writeFileDurably(directory.getPath().resolve(PLAN_FILE), plan);
     }
     directory.commitFormatDurably(plan.padFormat());
+  }
+
+  /** Switches the gateway to the converted shards. It can be interrupted and repeated. */
+  void installShards(ConversionPlan plan, ConversionListener listener) throws IOException {
     listener.onCommitStep(config.name(), CommitStep.SEED_GROUPS);
     Path seededDirectory = stagingDirectory.resolveSibling(stagingDirectory.getFileName() + ".old");
     // No gateway starts while the directory exists, so the groups that this replaces are unused.

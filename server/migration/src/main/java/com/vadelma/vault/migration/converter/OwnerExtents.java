@@ -6,6 +6,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -16,21 +17,25 @@ final class OwnerExtents {
 
   private OwnerExtents() {}
 
-  /** Returns whether {@code node} has confirmed the deletion of all that it listed. */
+  /** Returns whether {@code node} has confirmed the deletion of all but {@code keptExtents}. */
   static CompletableFuture<Boolean> deleteExtents(
-      StorageTransport transport, StorageMember node, long owner) {
+      StorageTransport transport, StorageMember node, long owner, Set<Label> keptExtents) {
     return transport
         .sendAsync(node, new Request.ListExtents(owner), TIMEOUT_NANOS)
         .thenCompose(
             response ->
                 response instanceof Response.Extents listing
-                    ? deleteLabels(transport, node, listLabels(listing))
+                    ? deleteLabels(transport, node, listLabels(listing, keptExtents))
                     : CompletableFuture.completedFuture(false));
   }
 
   /** A node that lists another owner's extent could have deleted it anyway. */
-  private static List<Label> listLabels(Response.Extents listing) {
-    return listing.extents().stream().map(Response.ExtentSummary::extent).sorted().toList();
+  private static List<Label> listLabels(Response.Extents listing, Set<Label> keptExtents) {
+    return listing.extents().stream()
+        .map(Response.ExtentSummary::extent)
+        .filter(label -> !keptExtents.contains(label))
+        .sorted()
+        .toList();
   }
 
   private static CompletableFuture<Boolean> deleteLabels(

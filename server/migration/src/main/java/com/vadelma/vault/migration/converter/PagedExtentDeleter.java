@@ -8,10 +8,12 @@ import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Deletes the paged extents of a converted shard, while this replica leads it.
+ * Deletes the paged extents of a converted shard, except its tombstone, while this replica leads
+ * it.
  *
  * <p>It needs two proofs. The directory is activated, which a conversion does after its comparison
  * and which the new backup holds. And the leader serves, so a majority of the group has committed
@@ -75,7 +77,11 @@ public final class PagedExtentDeleter {
     for (StorageMember node : nodes) {
       dueNanosByNode.put(node.id(), environment.scheduler().nanoTime() + periodNanos);
       var _ =
-          OwnerExtents.deleteExtents(environment.transport(), node, keys.getOwner(node.provider()))
+          OwnerExtents.deleteExtents(
+                  environment.transport(),
+                  node,
+                  keys.getOwner(node.provider()),
+                  Set.of(keys.getTombstone(node.provider())))
               .thenAcceptAsync(
                   isDeleted -> {
                     if (!isDeleted) {

@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.LogEntry;
+import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.records.RecordEntry;
 import com.vadelma.vault.directory.state.ShardDirectory;
@@ -21,6 +22,7 @@ import com.vadelma.vault.migration.reader.RecordReader;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.storage.backup.BackupRestorer;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,19 +102,34 @@ final class ShardConverter {
   /** Returns what the providers hold in the new format; throws if clients may have used it. */
   static BackupRestorer.Result readEarlierAttempt(ConversionCluster cluster, int shard)
       throws IOException {
-    BackupRestorer.Result backup = restoreNewBackup(cluster, shard).backup();
-    if (backup.lastTerm() > OfflineShard.TERM) {
+    BackupRestorer.Result backup =
+        new BackupRestorer(
+                shard,
+                cluster.keyring(),
+                cluster.membership(),
+                cluster.transport(),
+                new DiscardedState())
+            .restoreDirectory();
+    if (backup.lastTerm() > OfflineShard.TERM || cluster.getTombstones().isConversionCommitted()) {
       throw new IOException(
-          "shard %d is converted already, and gateways have served it, so these bundles are outdated; use a gateway.json with engine = oblivious"
+          "shard %d is converted already, so these bundles are outdated; use a gateway.json with engine = oblivious"
               .formatted(shard));
     }
     return backup;
   }
 
-  private static ShardRecovery.RecoveredShard restoreNewBackup(ConversionCluster cluster, int shard)
-      throws IOException {
-    return ShardRecovery.recoverShard(
-        shard, cluster.keyring(), cluster.membership(), cluster.transport());
+  /** It has no layouts, since the nodes of an abandoned attempt may have been removed. */
+  private static final class DiscardedState implements BackupRestorer.StateMachine {
+    @Override
+    public void readSnapshot(DataInputStream input) {}
+
+    @Override
+    public void applyEntry(byte[] entry) {}
+
+    @Override
+    public List<Layout> listLayouts() {
+      return List.of();
+    }
   }
 
   private void checkSource(PagedShard paged) throws IOException {
@@ -299,7 +316,9 @@ final class ShardConverter {
 
   /** Restores the new backup as a recovery would, and returns its count of recoveries. */
   private long checkBackup(PagedShard paged) throws IOException {
-    ShardRecovery.RecoveredShard restored = restoreNewBackup(cluster, shard);
+    ShardRecovery.RecoveredShard restored =
+        ShardRecovery.recoverShard(
+            shard, cluster.keyring(), cluster.membership(), cluster.transport());
     ShardDirectory directory = restored.state().directory();
     if (!restored.backup().damage().isEmpty()) {
       throw new IOException(

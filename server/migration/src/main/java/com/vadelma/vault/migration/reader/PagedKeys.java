@@ -24,6 +24,9 @@ import java.util.stream.IntStream;
 
 /** The ciphers and labels of one paged shard. Not thread-safe. */
 public final class PagedKeys {
+  /** Beyond the backup of a shard that has been recovered 8,000 times. */
+  private static final long TOMBSTONE_POSITION = 1L << 45;
+
   private final int shard;
   private final Keyring keyring;
   private final List<LabelCipher> extentCiphers;
@@ -63,11 +66,20 @@ public final class PagedKeys {
     return computeExtentLabel(provider, new ItemId(ItemId.KIND_OWNER, shard, 0, 0)).high();
   }
 
+  /** Returns the name of the extent that marks the shard as converted. */
+  public ItemId getTombstoneId() {
+    return new BackupName(shard, 0, TOMBSTONE_POSITION, BackupName.Kind.SEGMENT).toItemId();
+  }
+
+  public Label getTombstone(int provider) {
+    return computeExtentLabel(provider, getTombstoneId());
+  }
+
   Label computeExtentLabel(int provider, ItemId id) {
     return Label.fromBytes(extentCiphers.get(provider).computeLabel(id));
   }
 
-  ItemId decodeExtentLabel(int provider, Label label) {
+  public ItemId decodeExtentLabel(int provider, Label label) {
     return extentCiphers.get(provider).decodeLabel(label.toBytes());
   }
 
