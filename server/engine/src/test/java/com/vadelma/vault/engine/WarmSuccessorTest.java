@@ -29,6 +29,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,19 +78,22 @@ class WarmSuccessorTest {
     return readCount[0];
   }
 
-  /** Checks that the follower holds only pinned blocks, with the leader's values. */
+  /** Checks that the follower pins only what the directory pins, and has the leader's values. */
   private void checkCopy() {
     ShardDirectory directory = successor.follower.getDirectory();
+    int pinnedCount = 0;
     BlockCache leaderCache = fixture.shard.getWarmState().getCache();
     for (int block = 0; block < MAX_BLOCK_COUNT; block++) {
       CachedBlock copy = getFollowerCache().findBlock(block);
-      if (copy != null) {
-        assertThat(directory.isPinned(block)).as("block %d is pinned", block).isTrue();
-        assertThat(Arrays.equals(copy.getValue(), leaderCache.getPinnedValue(block)))
+      CachedBlock original = leaderCache.findBlock(block);
+      if (copy != null && (directory.isPinned(block) || original != null)) {
+        pinnedCount += directory.isPinned(block) ? 1 : 0;
+        assertThat(Arrays.equals(copy.getValue(), original.getValue()))
             .as("block %d has the leader's value", block)
             .isTrue();
       }
     }
+    assertThat(getFollowerCache().getPinnedCount()).isLessThanOrEqualTo(pinnedCount);
   }
 
   /** Checks all records, and again after jobs have stored what the leader has inherited. */
@@ -244,6 +249,77 @@ class WarmSuccessorTest {
     assertThat(successor.deliverUpdate(update)).isCompleted();
 
     checkCopy();
+  }
+
+  private void fetchFirstRecords(int count) {
+    List<Outcome> outcomes =
+        fixture.executeAll(IntStream.range(0, count).mapToObj(ShardFixture::createFetch).toList());
+    IntStream.range(0, count)
+        .forEach(id -> checkBody(outcomes.get(id), fixture.expectedBodies.get(id)));
+  }
+
+  /** Leaves the first {@code count} records cached, and no block pinned. */
+  private void cacheFirstRecords(int count) {
+    fetchFirstRecords(count);
+    fetchFirstRecords(count);
+    waitUntilIdle();
+    assertThat(fixture.shard.getWarmState().getCache().getPinnedCount()).isZero();
+  }
+
+  private long countMissesOfFirstRecords(int count) {
+    long missCount = fixture.getCount(Counter.CACHE_MISSES);
+    fetchFirstRecords(count);
+    return fixture.getCount(Counter.CACHE_MISSES) - missCount;
+  }
+
+  @Test
+  void newSuccessorHitsTheUsedRecordsThatHaveLeftTheWindow() {
+    cacheFirstRecords(600);
+    successor.flushUpdates();
+
+    successor.swapRoles();
+
+    assertThat(countMissesOfFirstRecords(600)).isZero();
+  }
+
+  @Test
+  void successorKeepsTheRecordsThatStayInUseDuringAScan() {
+    for (int firstId = 100; firstId < RECORD_COUNT; firstId += 100) {
+      var scan = IntStream.range(firstId, firstId + 100).mapToObj(ShardFixture::createFetch).toList();
+      fixture.executeAll(scan);
+      fixture.executeAll(scan);
+      fetchFirstRecords(100);
+      successor.flushUpdates();
+    }
+
+    successor.swapRoles();
+
+    assertThat(countMissesOfFirstRecords(100)).isZero();
+  }
+
+  @Test
+  void valueOfAnUnpinnedBlockIsSentOnce() {
+    cacheFirstRecords(100);
+    successor.flushUpdates();
+
+    fetchFirstRecords(100);
+
+    assertThat(successor.takeUpdate().encoder().get().length).isBetween(800, 4000);
+  }
+
+  @Test
+  void useThatArrivesAfterItsBlockNumberWasReusedIsNotApplied() {
+    waitUntilIdle();
+    successor.flushUpdates();
+    cacheFirstRecords(100);
+    WarmState.Update update = successor.takeUpdate();
+    fixture.storeRecords(0, 100, 3);
+    waitUntilIdle();
+
+    assertThat(successor.deliverUpdate(update)).isCompleted();
+
+    successor.swapRoles();
+    checkAllRecordsDurably();
   }
 
   @Test

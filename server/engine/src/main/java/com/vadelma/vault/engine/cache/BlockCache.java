@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ public final class BlockCache {
   /** An element of the pinned list. The successor has not been sent the blocks after it. */
   private final CachedBlock streamCursor = new CachedBlock(-1, 0);
 
+  /** An element of the unpinned list. The successor does not know of the uses after it. */
+  private final CachedBlock useCursor = new CachedBlock(-1, 0);
+
   /** The cached blocks that lack each damaged slot. */
   private final Map<SlotId, List<CachedBlock>> incompleteBlocksBySlot = new HashMap<>();
 
@@ -51,8 +55,10 @@ public final class BlockCache {
   private long unpinnedBytes;
   private int pinnedCount;
   private int incompleteCount;
+  private int streamNumber;
 
   public BlockCache() {
+    linkBlock(useCursor, unpinnedHead);
     linkBlock(streamCursor, pinnedHead);
   }
 
@@ -65,7 +71,7 @@ public final class BlockCache {
 
   public void setCapacityBytes(long byteCount) {
     capacityBytes = Math.max(byteCount, MIN_CAPACITY_BYTES);
-    evictBlocks(capacityBytes);
+    evictBlocks();
   }
 
   public long getCapacityBytes() {
@@ -103,7 +109,7 @@ public final class BlockCache {
       linkBlock(cached, awaitedHead.older);
       pinnedBytes += cached.weight;
       pinnedCount++;
-      evictBlocks(capacityBytes);
+      evictBlocks();
     } else if (cached.state != State.AWAITED) {
       throw new IllegalStateException("a block in state " + cached.state + " cannot be awaited");
     }
@@ -241,13 +247,16 @@ public final class BlockCache {
       head.newer = head;
     }
     linkBlock(streamCursor, pinnedHead);
+    linkBlock(useCursor, unpinnedHead);
     pinnedBytes = 0;
     unpinnedBytes = 0;
     pinnedCount = 0;
   }
 
-  /** Makes {@link #takeUnsentBlocks} start again with the oldest pinned block. */
+  /** Makes {@link #takeUnsentBlocks} and {@link #takeUsedBlocks} start again. */
   public void markAllUnsent() {
+    streamNumber++;
+    moveBlock(useCursor, unpinnedHead);
     moveBlock(streamCursor, pinnedHead);
   }
 
@@ -265,18 +274,45 @@ public final class BlockCache {
     return !streamCursor.newer.equals(pinnedHead);
   }
 
-  /** Evicts a bounded number of unpinned blocks, for which a follower has no use. */
-  public void evictUnpinnedBlocks() {
-    evictBlocks(0);
+  /**
+   * Visits, in LRU order, those of up to {@code maxCount} unpinned blocks that are complete and
+   * were used since their last visit. Returns whether more remain.
+   *
+   * @param visitor gets a block's value at its first visit, and later null
+   */
+  public boolean takeUsedBlocks(int maxCount, ObjIntConsumer<byte @Nullable []> visitor) {
+    CachedBlock last = useCursor;
+    for (int count = 0; count < maxCount && !last.newer.equals(unpinnedHead); count++) {
+      last = last.newer;
+      if (last.isReused && last.missingSlots.isEmpty()) {
+        visitor.accept(last.streamNumber == streamNumber ? null : last.value, last.block);
+        last.streamNumber = streamNumber;
+      }
+    }
+    moveBlock(useCursor, last);
+    return !useCursor.newer.equals(unpinnedHead);
   }
 
-  private void evictBlocks(long maxBytes) {
+  /** Repeats a visit of the leader's {@link #takeUsedBlocks}. {@code block} must not be pinned. */
+  public void restoreUse(int block, byte @Nullable [] value) {
+    if (value != null) {
+      removeBlock(block);
+      pinBlock(block, value);
+      unpinBlock(block);
+    }
+    CachedBlock cached = blocks.findFirst(block);
+    if (cached != null) {
+      markUsed(cached);
+    }
+  }
+
+  private void evictBlocks() {
     for (int count = 0;
         count < MAX_EVICTIONS_PER_CALL
             && unpinnedBytes > 0
-            && pinnedBytes + unpinnedBytes > maxBytes;
+            && pinnedBytes + unpinnedBytes > capacityBytes;
         count++) {
-      removeBlock(unpinnedHead.newer);
+      removeBlock(unpinnedHead.newer.equals(useCursor) ? useCursor.newer : unpinnedHead.newer);
     }
   }
 

@@ -35,6 +35,9 @@ public final class CachedBlock extends LinearHashTable.Node<CachedBlock> {
   /** Whether a request used it while it was pinned. */
   boolean isReused;
 
+  /** The last stream that has had its value as an unpinned block, or 0. */
+  int streamNumber;
+
   @Nullable Reader reader;
   int readerIndex;
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Owns a replica's cache, which outlives its leaders, and is both ends of the stream that copies a
- * leader's pinned blocks to its successor. The methods of {@link WarmState} are thread-safe; the
+ * leader's pinned blocks, and the unpinned ones that requests use, to its successor. The methods of {@link WarmState} are thread-safe; the
  * others need the shard thread.
  *
  * <p>While no leader uses the cache, it follows the directory here, and drops each block that is
@@ -64,6 +64,7 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
 
   private long nextIndex;
   private CopyMark sentMark = CopyMark.NONE;
+  private boolean hasSentFirstUses;
   private long lastUpdateNanos;
   private boolean isTimerScheduled;
   private volatile boolean isWarm = true;
@@ -141,9 +142,6 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
     }
     appliedEpoch = entry.epoch();
     appliedSequence = entry.sequence();
-    if (!isLeading) {
-      cache.evictUnpinnedBlocks();
-    }
     applyQueuedUpdates();
   }
 
@@ -162,6 +160,7 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
     advanceStream(id, index);
     if (index == 0) {
       cache.markAllUnsent();
+      hasSentFirstUses = false;
     }
     var blocks = new ArrayList<BlockUpdate.Block>();
     boolean hasBacklog =
@@ -176,8 +175,16 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
     // rounds without a real block must count too.
     boolean isEmpty = blocks.isEmpty() && updateMark.equals(sentMark);
     sentMark = updateMark;
-    var update = new BlockUpdate(id, index, appliedEpoch, appliedSequence, updateMark, blocks);
-    return new Update(isEmpty, hasBacklog, update::encodeUpdate);
+    var uses = new ArrayList<BlockUpdate.Use>();
+    // For the same reason, later uses do not decide when an update leaves.
+    hasSentFirstUses |=
+        !cache.takeUsedBlocks(
+            MAX_UPDATE_BLOCKS - blocks.size(),
+            (value, block) -> uses.add(new BlockUpdate.Use(block, value)));
+    var update =
+        new BlockUpdate(
+            id, index, appliedEpoch, appliedSequence, updateMark, cache.getCapacityBytes(), blocks, uses);
+    return new Update(isEmpty, hasBacklog || !hasSentFirstUses, update::encodeUpdate);
   }
 
   @Override
@@ -235,6 +242,13 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
   }
 
   private void applyUpdate(BlockUpdate update) {
+    cache.setCapacityBytes(update.capacityBytes());
+    for (BlockUpdate.Use use : update.uses()) {
+      if (!directory.isPinned(use.number())
+          && !removals.wasRemovedAfter(use.number(), update.sequence())) {
+        cache.restoreUse(use.number(), use.value());
+      }
+    }
     for (BlockUpdate.Block block : update.blocks()) {
       if (directory.isPinned(block.number())
           && !removals.wasRemovedAfter(block.number(), update.sequence())) {
