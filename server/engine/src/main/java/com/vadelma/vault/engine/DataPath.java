@@ -123,6 +123,10 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     return damage.getReturnedSlotCount();
   }
 
+  boolean isAwaitingFirstLogExtent() {
+    return log.isAwaitingFirstExtent();
+  }
+
   int countReadyLogCells() {
     return log.countReadyCells();
   }

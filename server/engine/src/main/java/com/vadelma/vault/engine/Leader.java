@@ -403,10 +403,19 @@ final class Leader implements RecordImporter {
         : RefusalCause.PROVIDER_UNAVAILABLE;
   }
 
+  /** Routers repeat the operations that time out in a transfer until this has ended. */
+  private boolean isStarting() {
+    return phase != Phase.SERVING
+        || (dataPath != null
+            && dataPath.isAwaitingFirstLogExtent()
+            && storage.mayBecomeWritable()
+            && !isFull());
+  }
+
   ShardStatus.LeaderStatus getStatus() {
     RefusalCause cause = findOutage();
     // An inactive child has no clients, and gets its arrays only when its handover starts.
-    if (cause == null && phase != Phase.SERVING && splits.isActive()) {
+    if (cause == null && isStarting() && splits.isActive()) {
       cause = phase == Phase.BEGINNING ? RefusalCause.NO_QUORUM : RefusalCause.PROVIDER_UNAVAILABLE;
     }
     if (cause == null && (isFull() || (splits.isActive() && !growthLimit.admitsBlocks(1)))) {

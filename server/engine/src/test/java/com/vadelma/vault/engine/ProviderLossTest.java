@@ -55,8 +55,12 @@ class ProviderLossTest {
 
   /** Keeps rounds going, without a miss, until {@code condition} holds. */
   private void runRoundsUntil(BooleanSupplier condition) {
+    runRoundsUntil(condition, 180);
+  }
+
+  private void runRoundsUntil(BooleanSupplier condition, int timeoutSeconds) {
     for (int seconds = 0; !condition.getAsBoolean(); seconds++) {
-      assertThat(seconds).as("seconds until the condition holds").isLessThan(180);
+      assertThat(seconds).as("seconds until the condition holds").isLessThan(timeoutSeconds);
       fixture.submit(createFetch(-1));
       fixture.scheduler.advanceTime(Duration.ofSeconds(1));
     }
@@ -161,7 +165,9 @@ class ProviderLossTest {
     assertThat(getDamage().countSlots(SlotState.RETURNED)).isLessThan(missingCount);
     assertThat(abandonMissingSlots()).isCompletedExceptionally();
     fixture.restartFromCheckpoint();
-    runRoundsUntil(() -> getDamage().listExtents().isEmpty());
+    // The load leaves three batches of slots or, with one more retained log extent, four.
+    int extraBatchCount = missingCount > 3 * 16_384 ? 1 : 0;
+    runRoundsUntil(() -> getDamage().listExtents().isEmpty(), 180 + 60 * extraBatchCount);
 
     fixture.restartFromCheckpoint();
     fixture.checkAllRecords();

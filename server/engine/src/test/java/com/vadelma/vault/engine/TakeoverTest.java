@@ -42,6 +42,65 @@ class TakeoverTest {
   }
 
   @Test
+  void nodesThatHaveNotRepliedYetDoNotCountAsFull() {
+    int firstNodeId = fixture.membership.listActiveNodes(LAST_PROVIDER).getFirst().id();
+    fixture.providers.setLatency(
+        (node, request) ->
+            node.provider() == LAST_PROVIDER && node.id() != firstNodeId
+                ? Duration.ofMillis(100).toNanos()
+                : MemoryProviders.getDefaultLatencyNanos(request));
+    successor.swapRoles();
+    assertThat(fixture.execute(createFetch(1000))).isInstanceOf(Outcome.NotFound.class);
+
+    assertThat(fixture.execute(createStore(1000, new byte[100])))
+        .isInstanceOf(Outcome.Stored.class);
+  }
+
+  /** Queues all puts on one link, except log batches, which have their own connections. */
+  private void limitPutRate(double bytesPerSecond) {
+    long[] idleNanos = {0};
+    fixture.providers.setLatency(
+        (_, request) -> {
+          long queueNanos = 0;
+          if (request instanceof Request.Put put && put.stream() != Request.Put.Stream.LOG) {
+            long now = fixture.scheduler.nanoTime();
+            queueNanos =
+                Math.max(0, idleNanos[0] - now)
+                    + (long) (1e9 * put.shares().length / bytesPerSecond);
+            idleNanos[0] = now + queueNanos;
+          }
+          return queueNanos + MemoryProviders.getDefaultLatencyNanos(request);
+        });
+  }
+
+  @Test
+  void firstStoreTakesUnder100MillisecondsOnALinkOf250Megabytes() {
+    limitPutRate(250e6);
+    long startNanos = fixture.scheduler.nanoTime();
+    successor.swapRoles();
+
+    assertThat(fixture.execute(createStore(1000, new byte[2000])))
+        .isInstanceOf(Outcome.Stored.class);
+    assertThat(Duration.ofNanos(fixture.scheduler.nanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
+    fixture.storeRecords(0, 2000, 2);
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
+  @Test
+  void leaderReportsServiceOnlyOnceItCanStore() {
+    fixture.jobNanos = Duration.ofSeconds(1).toNanos();
+    successor.swapRoles();
+    assertThat(fixture.execute(createFetch(0))).isInstanceOf(Outcome.Found.class);
+    assertThat(fixture.getStatus().leader().servesFetches()).isFalse();
+
+    assertThat(fixture.execute(createStore(1000, new byte[100])))
+        .isInstanceOf(Outcome.Stored.class);
+    assertThat(fixture.getStatus().leader().servesFetches()).isTrue();
+  }
+
+  @Test
   void storeIsRefusedAtOnceAfterTheFirstListingsHaveFailed() {
     fixture.membership.listActiveNodes(LAST_PROVIDER).stream()
         .limit(2)

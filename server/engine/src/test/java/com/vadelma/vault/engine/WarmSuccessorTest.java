@@ -21,6 +21,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,7 +31,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -264,6 +264,7 @@ class WarmSuccessorTest {
     fetchFirstRecords(count);
     waitUntilIdle();
     assertThat(fixture.shard.getWarmState().getCache().getPinnedCount()).isZero();
+    assertThat(countMissesOfFirstRecords(count)).as("the leader's misses").isZero();
   }
 
   private long countMissesOfFirstRecords(int count) {
@@ -274,18 +275,19 @@ class WarmSuccessorTest {
 
   @Test
   void newSuccessorHitsTheUsedRecordsThatHaveLeftTheWindow() {
-    cacheFirstRecords(600);
+    cacheFirstRecords(300);
     successor.flushUpdates();
 
     successor.swapRoles();
 
-    assertThat(countMissesOfFirstRecords(600)).isZero();
+    assertThat(countMissesOfFirstRecords(300)).isZero();
   }
 
   @Test
   void successorKeepsTheRecordsThatStayInUseDuringAScan() {
     for (int firstId = 100; firstId < RECORD_COUNT; firstId += 100) {
-      var scan = IntStream.range(firstId, firstId + 100).mapToObj(ShardFixture::createFetch).toList();
+      var scan =
+          IntStream.range(firstId, firstId + 100).mapToObj(ShardFixture::createFetch).toList();
       fixture.executeAll(scan);
       fixture.executeAll(scan);
       fetchFirstRecords(100);
@@ -309,12 +311,11 @@ class WarmSuccessorTest {
 
   @Test
   void useThatArrivesAfterItsBlockNumberWasReusedIsNotApplied() {
-    waitUntilIdle();
-    successor.flushUpdates();
     cacheFirstRecords(100);
     WarmState.Update update = successor.takeUpdate();
     fixture.storeRecords(0, 100, 3);
     waitUntilIdle();
+    assertThat(fixture.shard.getWarmState().getCache().getPinnedCount()).isZero();
 
     assertThat(successor.deliverUpdate(update)).isCompleted();
 

@@ -335,6 +335,9 @@ public final class ShardStorage {
     @Override
     public void onHealthChanged() {
       health.invalidateSummaries();
+      if (backup != null) {
+        backup.onHealthChanged();
+      }
     }
   }
 }

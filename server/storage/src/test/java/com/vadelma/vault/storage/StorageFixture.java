@@ -170,7 +170,9 @@ final class StorageFixture implements ShardStorage.Host, StorageMetrics {
               ? storage.selectCopyLayout(provider)
               : storage.selectStripeLayout(provider));
     }
-    logExtents.add(new LogExtent(planName(), closingProvider, layouts, StoredArray.SHARE_BYTES));
+    logExtents.add(
+        new LogExtent(
+            planName(), closingProvider, layouts, StoredArray.SHARE_BYTES, LogExtent.CELL_COUNT));
     return logExtents.getLast();
   }
 

@@ -41,7 +41,7 @@ final class LogSegment {
   }
 
   int getSlotCount() {
-    return (Addresses.PROVIDER_COUNT - 1) * LogExtent.CELL_COUNT + cellCount;
+    return (Addresses.PROVIDER_COUNT - 1) * extent.cellCount() + cellCount;
   }
 
   boolean isRetained() {

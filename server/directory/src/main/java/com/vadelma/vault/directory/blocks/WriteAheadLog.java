@@ -154,7 +154,8 @@ public final class WriteAheadLog {
         || segment.cellCount != firstCell
         || (firstCell > 0 && segment.getEndOffset() != endOffset)
         || cellCount <= 0
-        || cellCount > Math.min(LogExtent.MAX_BATCH_CELLS, LogExtent.CELL_COUNT - firstCell)) {
+        || cellCount
+            > Math.min(LogExtent.MAX_BATCH_CELLS, segment.extent.cellCount() - firstCell)) {
       return false;
     }
     if (firstCell == 0) {

@@ -200,6 +200,7 @@ public final class LogEntryCodec {
         output.writeNumber(open.keyGeneration());
         output.writeNumber(open.closingProvider());
         output.writeList(open.layouts(), output::writeLayout);
+        output.writeNumber(open.cellCount());
       }
       case Command.CloseLog close -> {
         output.writeByte(CLOSE_LOG);
@@ -304,7 +305,8 @@ public final class LogEntryCodec {
       case CREATE ->
           new Command.Create(input.readInt(), input.readInt(), input.readDouble(), input.readInt());
       case OPEN_LOG ->
-          new Command.OpenLog(input.readInt(), input.readInt(), input.readList(input::readLayout));
+          new Command.OpenLog(
+              input.readInt(), input.readInt(), input.readList(input::readLayout), input.readInt());
       case CLOSE_LOG -> new Command.CloseLog(input.readName());
       case ABORT_UPLOAD -> new Command.AbortUpload(input.readVersion());
       case START_REFRESH -> new Command.StartRefresh();

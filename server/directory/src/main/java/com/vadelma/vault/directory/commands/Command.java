@@ -46,7 +46,8 @@ public sealed interface Command {
   }
 
   /** Names a log extent before its first put. {@code layouts} is indexed by provider. */
-  record OpenLog(int keyGeneration, int closingProvider, List<Layout> layouts) implements Command {}
+  record OpenLog(int keyGeneration, int closingProvider, List<Layout> layouts, int cellCount)
+      implements Command {}
 
   /** Ends the appends to a log extent, which can then be released. A new epoch closes all. */
   record CloseLog(ExtentName extent) implements Command {}

@@ -42,6 +42,7 @@ public final class ExtentStreams {
       writeLayout(output, layout);
     }
     output.writeInt(extent.padBytes());
+    output.writeInt(extent.cellCount());
   }
 
   public static LogExtent readLogExtent(DataInputStream input) throws IOException {
@@ -51,7 +52,7 @@ public final class ExtentStreams {
     for (int count = input.readByte(); count > 0; count--) {
       layouts.add(readLayout(input));
     }
-    return new LogExtent(name, closingProvider, layouts, input.readInt());
+    return new LogExtent(name, closingProvider, layouts, input.readInt(), input.readInt());
   }
 
   private static void writeLayout(DataOutputStream output, Layout layout) throws IOException {

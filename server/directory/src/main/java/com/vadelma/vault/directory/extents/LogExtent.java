@@ -8,8 +8,11 @@ import java.util.List;
  *
  * @param layouts by provider; that of {@code closingProvider} has whole copies
  * @param padBytes the value length of the pad arrays
+ * @param cellCount the cells that have pads
  */
-public record LogExtent(ExtentName name, int closingProvider, List<Layout> layouts, int padBytes) {
+public record LogExtent(
+    ExtentName name, int closingProvider, List<Layout> layouts, int padBytes, int cellCount) {
+  /** The most cells of one extent, which most extents have. */
   public static final int CELL_COUNT = 4096;
 
   /** The most cells of one batch. */
@@ -19,11 +22,18 @@ public record LogExtent(ExtentName name, int closingProvider, List<Layout> layou
     layouts = List.copyOf(layouts);
   }
 
+  /** An extent holds the largest batch, and its pads fill whole stripes. */
+  public static boolean isValidCellCount(int cellCount) {
+    return cellCount >= MAX_BATCH_CELLS
+        && cellCount <= CELL_COUNT
+        && Integer.bitCount(cellCount) == 1;
+  }
+
   /** Returns the pads at {@code provider}, which must not be the closing one. */
   public StoredArray getPadArray(int provider) {
     if (provider == closingProvider) {
       throw new IllegalArgumentException("provider " + provider + " holds the closing shares");
     }
-    return new StoredArray(name, provider, layouts.get(provider), CELL_COUNT, padBytes);
+    return new StoredArray(name, provider, layouts.get(provider), cellCount, padBytes);
   }
 }

@@ -260,12 +260,18 @@ public final class ShardDirectory {
 
   private CommandResult applyOpenLog(Command.OpenLog open) {
     if (!Addresses.isProvider(open.closingProvider())
-        || open.layouts().size() != Addresses.PROVIDER_COUNT) {
+        || open.layouts().size() != Addresses.PROVIDER_COUNT
+        || !LogExtent.isValidCellCount(open.cellCount())) {
       return CommandResult.REJECTED;
     }
     ExtentName name = tables.names.createName(epoch, open.keyGeneration(), clockMillis);
     var extent =
-        new LogExtent(name, open.closingProvider(), open.layouts(), tables.format.padBytes());
+        new LogExtent(
+            name,
+            open.closingProvider(),
+            open.layouts(),
+            tables.format.padBytes(),
+            open.cellCount());
     tables.log.openExtent(extent);
     return new CommandResult.LogOpened(extent);
   }

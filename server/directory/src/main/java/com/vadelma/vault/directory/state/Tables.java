@@ -11,7 +11,7 @@ import com.vadelma.vault.directory.damage.DamageTable;
 import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.ExtentRegistry;
-import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.records.IdempotencyTable;
 import com.vadelma.vault.directory.records.RecordTable;
@@ -87,10 +87,11 @@ final class Tables {
           && slot.rank() >= 0
           && slot.rank() < array.slotCount();
     }
-    return log.findRetainedLog(slot.counter()) != null
+    RetainedLog retained = log.findRetainedLog(slot.counter());
+    return retained != null
         && Addresses.isProvider(slot.provider())
         && slot.rank() >= 0
-        && slot.rank() < LogExtent.CELL_COUNT;
+        && slot.rank() < retained.extent().cellCount();
   }
 
   Snapshot createSnapshot() {

@@ -19,6 +19,7 @@ import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.records.SavedResult;
 import java.util.Arrays;
 import java.util.List;
@@ -55,7 +56,7 @@ class LogEntryCodecTest {
             new LoggedWrite.Store(TAG, 8, 9, 10, 11, 0, 12, Precondition.NONE, null));
     return List.of(
         new Command.Create(3, 32, 1.5, 1 << 26),
-        new Command.OpenLog(1, 2, List.of(LAYOUT, LAYOUT, LAYOUT, LAYOUT)),
+        new Command.OpenLog(1, 2, List.of(LAYOUT, LAYOUT, LAYOUT, LAYOUT), LogExtent.CELL_COUNT),
         new Command.CloseLog(NAME),
         new Command.AppendLog(NAME, 4000, 96, writes),
         new Command.AbortUpload(Long.MIN_VALUE),

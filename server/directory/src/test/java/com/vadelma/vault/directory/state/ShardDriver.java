@@ -199,7 +199,8 @@ final class ShardDriver {
   }
 
   ExtentName openLog() {
-    var open = new Command.OpenLog(keyGeneration, random.nextInt(4), LOG_LAYOUTS);
+    var open =
+        new Command.OpenLog(keyGeneration, random.nextInt(4), LOG_LAYOUTS, LogExtent.CELL_COUNT);
     return ((CommandResult.LogOpened) applyCommand(open)).extent().name();
   }
 

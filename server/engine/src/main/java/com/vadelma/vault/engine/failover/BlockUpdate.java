@@ -25,7 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param capacityBytes that of the leader's cache
  */
 record BlockUpdate(
-    long streamId, long index, long epoch, long sequence, CopyMark mark, long capacityBytes, List<Block> blocks, List<Use> uses) {
+    long streamId,
+    long index,
+    long epoch,
+    long sequence,
+    CopyMark mark,
+    long capacityBytes,
+    List<Block> blocks,
+    List<Use> uses) {
   private static final byte FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 1 + 7 * Long.BYTES + 2 * Integer.BYTES;
   private static final int USE_HEADER_BYTES = 2 * Integer.BYTES;
@@ -90,7 +97,8 @@ record BlockUpdate(
               input.getLong(),
               new CopyMark(input.getLong(), input.getLong()),
               input.getLong(),
- readBlocks(input), readUses(input));
+              readBlocks(input),
+              readUses(input));
       if (input.hasRemaining()) {
         throw new IllegalArgumentException("an update has " + input.remaining() + " extra bytes");
       }

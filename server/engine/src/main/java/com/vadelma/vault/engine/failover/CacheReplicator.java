@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Owns a replica's cache, which outlives its leaders, and is both ends of the stream that copies a
- * leader's pinned blocks, and the unpinned ones that requests use, to its successor. The methods of {@link WarmState} are thread-safe; the
- * others need the shard thread.
+ * leader's pinned blocks, and the unpinned ones that requests use, to its successor. The methods of
+ * {@link WarmState} are thread-safe; the others need the shard thread.
  *
  * <p>While no leader uses the cache, it follows the directory here, and drops each block that is
  * removed or leaves the window. So its {@link CopyMark} stays true whatever happens to the stream.
@@ -183,7 +183,14 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
             (value, block) -> uses.add(new BlockUpdate.Use(block, value)));
     var update =
         new BlockUpdate(
-            id, index, appliedEpoch, appliedSequence, updateMark, cache.getCapacityBytes(), blocks, uses);
+            id,
+            index,
+            appliedEpoch,
+            appliedSequence,
+            updateMark,
+            cache.getCapacityBytes(),
+            blocks,
+            uses);
     return new Update(isEmpty, hasBacklog || !hasSentFirstUses, update::encodeUpdate);
   }
 

@@ -26,6 +26,12 @@ final class LogExtentSupply {
   /** The spare extents cover this time at the recent rate. */
   private static final long LEAD_NANOS = MILLISECONDS.toNanos(400);
 
+  /**
+   * A new leader's stores wait for its first extent. So that one has an eighth of the usual pads,
+   * and is written before any other.
+   */
+  private static final int FIRST_EXTENT_CELLS = LogExtent.MAX_BATCH_CELLS;
+
   private static final long MAX_PAD_WRITE_NANOS = MILLISECONDS.toNanos(1000);
 
   private final LeaderContext context;
@@ -44,6 +50,9 @@ final class LogExtentSupply {
   private int nextClosingProvider;
   private int targetCount = MIN_SPARE_EXTENTS;
   private long lastTakeNanos;
+  private int lastTakenCellCount = LogExtent.CELL_COUNT;
+  private boolean isAwaitingFirstExtent = true;
+  private boolean hasBackupCaughtUp;
 
   LogExtentSupply(
       LeaderContext context, Proposer proposer, ShardStorage storage, JobScheduler jobs) {
@@ -55,22 +64,38 @@ final class LogExtentSupply {
     lastTakeNanos = context.nanoTime() - LEAD_NANOS;
   }
 
-  int countReadyExtents() {
-    return (int) spares.stream().filter(OpenLogExtent::hasAllPads).count();
+  int countReadyCells() {
+    return spares.stream()
+        .filter(OpenLogExtent::hasAllPads)
+        .mapToInt(open -> open.extent.cellCount())
+        .sum();
   }
 
-  /** Opens the missing extents, and returns whether there were any. */
+  boolean isAwaitingFirstExtent() {
+    return isAwaitingFirstExtent;
+  }
+
+  /** Opens the missing extents, and returns whether one of them has the full size. */
   boolean openExtents() {
+    if (isAwaitingFirstExtent) {
+      if (spares.size() + openingCount == supersededCount && storage.isWritable()) {
+        tryOpenExtent(FIRST_EXTENT_CELLS);
+      }
+      return false;
+    }
+    // A new leader's stores also wait for the backup's first batch, which more pads would delay.
+    hasBackupCaughtUp |= storage.getBackup().canAnswerNewStore();
     boolean hasOpened = false;
-    while (spares.size() + openingCount - supersededCount < targetCount
+    while (hasBackupCaughtUp
+        && spares.size() + openingCount - supersededCount < targetCount
         && storage.isWritable()
-        && tryOpenExtent()) {
+        && tryOpenExtent(LogExtent.CELL_COUNT)) {
       hasOpened = true;
     }
     return hasOpened;
   }
 
-  private boolean tryOpenExtent() {
+  private boolean tryOpenExtent(int cellCount) {
     var layouts = new ArrayList<Layout>();
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       Layout layout =
@@ -85,7 +110,7 @@ final class LogExtentSupply {
     openingCount++;
     proposer.enqueueCommand(
         new Command.OpenLog(
-            context.getKeyring().getCurrentGeneration(), nextClosingProvider, layouts),
+            context.getKeyring().getCurrentGeneration(), nextClosingProvider, layouts, cellCount),
         result -> writePads(((CommandResult.LogOpened) result).extent()));
     nextClosingProvider = (nextClosingProvider + 1) % Membership.PROVIDER_COUNT;
     return true;
@@ -115,6 +140,7 @@ final class LogExtentSupply {
     } else {
       open.padReceipts.add(receipt);
     }
+    isAwaitingFirstExtent &= receipt != null && !open.hasAllPads();
     context.requestPoll();
   }
 
@@ -126,9 +152,11 @@ final class LogExtentSupply {
       } else if (open.hasAllPads()) {
         spares.remove(open);
         long now = context.nanoTime();
-        long extentsPerLead = Math.ceilDiv(LEAD_NANOS, Math.max(1, now - lastTakeNanos));
+        long fillNanos = (now - lastTakeNanos) * (LogExtent.CELL_COUNT / lastTakenCellCount);
+        long extentsPerLead = Math.ceilDiv(LEAD_NANOS, Math.max(1, fillNanos));
         targetCount = Math.clamp(extentsPerLead + 1, MIN_SPARE_EXTENTS, MAX_SPARE_EXTENTS);
-        paceLogPads(open.extent, now - lastTakeNanos);
+        paceLogPads(open.extent, fillNanos);
+        lastTakenCellCount = open.extent.cellCount();
         lastTakeNanos = now;
         return open;
       }
@@ -141,7 +169,7 @@ final class LogExtentSupply {
   private void paceLogPads(LogExtent extent, long intervalNanos) {
     long writeNanos = Math.clamp(intervalNanos * 3 / 4, 1, MAX_PAD_WRITE_NANOS);
     jobs.setLogPadRate(
-        countReadyExtents() == 0
+        countReadyCells() == 0
             ? JobRunner.UNLIMITED_RATE
             : 1e9 * LogExtent.CELL_COUNT * extent.padBytes() / writeNanos);
   }

@@ -104,8 +104,10 @@ public final class WriteAheadLog {
    * Returns whether the window must advance, so that stores will not wait for the log's release.
    */
   public boolean isRetainedLogLong() {
+    long maxCells = MAX_RETAINED_AGES * context.directory.getMaxLogAgeCells();
+    // Extents are released whole, and one exceeds the age limit of a small shard.
     return context.directory.getRetainedLogCells()
-        > MAX_RETAINED_AGES / 2 * context.directory.getMaxLogAgeCells();
+        > maxCells - Math.max(maxCells / 2, 4 * LogExtent.CELL_COUNT);
   }
 
   /** Returns whether stores wait for pinned blocks to leave the window. */
@@ -119,8 +121,13 @@ public final class WriteAheadLog {
 
   /** Returns the cells whose pads are ready. */
   public int countReadyCells() {
-    return supply.countReadyExtents() * LogExtent.CELL_COUNT
-        + (current == null ? 0 : LogExtent.CELL_COUNT - current.nextCell);
+    return supply.countReadyCells()
+        + (current == null ? 0 : current.extent.cellCount() - current.nextCell);
+  }
+
+  /** Returns whether the first attempt to write pads has not ended. */
+  public boolean isAwaitingFirstExtent() {
+    return supply.isAwaitingFirstExtent();
   }
 
   /**
@@ -130,7 +137,7 @@ public final class WriteAheadLog {
     return loggedBlockBound;
   }
 
-  /** Writes the pads of later batches. Returns whether it began to. */
+  /** Writes the pads of later batches. Returns whether it began an extent of full size. */
   public boolean prepareExtents() {
     return supply.openExtents();
   }
@@ -201,7 +208,7 @@ public final class WriteAheadLog {
 
   private @Nullable OpenLogExtent selectExtent(int cellCount) {
     OpenLogExtent previous = current;
-    if (previous == null || previous.nextCell + cellCount > LogExtent.CELL_COUNT) {
+    if (previous == null || previous.nextCell + cellCount > previous.extent.cellCount()) {
       current = supply.takeExtent();
       if (previous != null) {
         closeIfUsedUp(previous);

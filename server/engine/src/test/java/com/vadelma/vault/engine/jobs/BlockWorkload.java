@@ -13,6 +13,7 @@ import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.commands.LoggedWrite;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.core.Permutations;
@@ -64,7 +65,8 @@ final class BlockWorkload {
             .mapToObj(_ -> new Layout(1, List.of(1, 2, 3), 0))
             .toList();
     var opened =
-        (CommandResult.LogOpened) fixture.commitCommand(new Command.OpenLog(1, 0, layouts));
+        (CommandResult.LogOpened)
+            fixture.commitCommand(new Command.OpenLog(1, 0, layouts, LogExtent.CELL_COUNT));
     ExtentName name = opened.extent().name();
     fixture.commitCommand(new Command.AppendLog(name, 0, ROUND_STEPS, writes));
     fixture.commitCommand(new Command.CloseLog(name));

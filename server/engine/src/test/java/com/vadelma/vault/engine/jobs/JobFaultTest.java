@@ -9,6 +9,7 @@ import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
+import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.engine.jobs.JobFixture.SentRequest;
@@ -212,7 +213,8 @@ class JobFaultTest {
     while (damage.countKeptExtents() < damage.getMaxKeptExtentCount()) {
       var layouts = IntStream.range(0, 4).mapToObj(fixture.storage::selectCopyLayout).toList();
       ExtentName name =
-          ((CommandResult.LogOpened) fixture.commitCommand(new Command.OpenLog(1, 0, layouts)))
+          ((CommandResult.LogOpened)
+                  fixture.commitCommand(new Command.OpenLog(1, 0, layouts, LogExtent.CELL_COUNT)))
               .extent()
               .name();
       fixture.commitCommand(new Command.AppendLog(name, 0, 8, List.of()));

@@ -104,6 +104,19 @@ public final class BackupWriter implements DirectoryBackup, BackupInspector {
     runTick();
   }
 
+  /** A new leader's stores wait for its first batch, whose pads need listings that end later. */
+  public void onHealthChanged() {
+    if (tickCount == 1) {
+      context.table.schedule(
+          0,
+          () -> {
+            if (isDirectoryCurrent.getAsBoolean()) {
+              log.runTick();
+            }
+          });
+    }
+  }
+
   /** Records a client's request, refused or not. Only requests keep retries going. */
   public void recordRequest() {
     context.recordRequest();

@@ -153,6 +153,10 @@ public final class StorageNode {
     this.losesPieces = losesPieces;
   }
 
+  public boolean hasReplied() {
+    return state != null;
+  }
+
   /** Returns what the node last reported, or zeros. */
   public NodeSpace getSpace() {
     return state == null

@@ -35,6 +35,11 @@ public record ProviderSpace(
     List<StorageMember> activeNodes = table.getMembership().listActiveNodes(provider);
     int width = Placement.computeWidth(activeNodes);
     int nodeCount = activeNodes.getFirst().kind().getReplicaCount(width);
+    // A new leader has yet to hear from some nodes, or to find them unreachable.
+    if (table.getNodes(provider).stream()
+        .anyMatch(node -> spaces.containsKey(node.getMember()) && !node.hasReplied())) {
+      return new ProviderSpace(0, Double.POSITIVE_INFINITY, 0, (double) nodeCount / width);
+    }
     return new ProviderSpace(
         spaces.values().stream().mapToDouble(NodeSpace::usedBytes).sum(),
         NodeSpace.computeSpareRatio(spaces, new Redundancy(width, nodeCount)),

@@ -203,7 +203,7 @@ final class CommandChecker implements SimulatedRaftLog.Listener {
   private void onLogOpened(LogExtent extent) {
     logExtents.put(extent.name(), extent);
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      int slotCount = provider == extent.closingProvider() ? 0 : LogExtent.CELL_COUNT;
+      int slotCount = provider == extent.closingProvider() ? 0 : extent.cellCount();
       extents.onNameCommitted(extent.name(), provider, slotCount);
     }
   }
