@@ -266,6 +266,39 @@ class RepairTest {
     checkRecordsFromProviders();
   }
 
+  @Test
+  void deletedRecordsMakeNoRoomOnceTheCapacityHasFallen() {
+    loadShard(6, PadFormat.FULL);
+    int endId = 2500;
+    for (int id = 1500; id < endId; id++) {
+      assertThat(storeUnlessFull(id, 100_000)).isTrue();
+    }
+    for (int id = 1500; id < endId; id++) {
+      fixture.execute(new Operation.Delete(ShardFixture.computeTag(id), Precondition.NONE, null));
+      fixture.expectedBodies.remove(id);
+    }
+    fixture.keyring = fixture.keyring.addGeneration(new SecureRandom());
+    advanceTime(Duration.ofMinutes(1));
+    long capacityBytes = 48 << 20;
+    for (int index = 0; index < 6; index++) {
+      assertThat(getNode(1, index).getUsedBytes()).isLessThan(capacityBytes * 3 / 5);
+      getNode(1, index).setCapacityBytes(capacityBytes);
+    }
+    advanceTime(Duration.ofSeconds(3));
+
+    int nextId = 1500;
+    while (storeUnlessFull(nextId, 100_000)) {
+      assertThat(++nextId).isLessThan(endId);
+    }
+
+    assertThat(nextId).isGreaterThan(1510);
+    for (int repeat = 0; repeat < 2 * (nextId - 1500); repeat++) {
+      assertThat(storeUnlessFull(1500 + repeat % (nextId - 1500), 100_000)).isTrue();
+      assertThat(getNode(1, 0).getUsedBytes()).isLessThan(capacityBytes);
+    }
+    checkRecordsFromProviders();
+  }
+
   private boolean storeUnlessFull(int id, int bodyBytes) {
     byte[] body = ShardFixture.generateBody(fixture.scheduler.nanoTime(), bodyBytes);
     Outcome outcome = fixture.execute(ShardFixture.createStore(id, body));

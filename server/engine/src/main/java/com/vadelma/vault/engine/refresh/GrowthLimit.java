@@ -44,6 +44,9 @@ public final class GrowthLimit {
   /** Keeps the stores that are admitted together from raising the highest block count. */
   private static final double REUSABLE_FRACTION = 0.95;
 
+  /** Above {@link #MAX_USED_FRACTION}, which the last admitted stores exceed. */
+  private static final double MAX_REUSED_FRACTION = 0.9;
+
   private final ShardDirectory directory;
   private final ShardStorage storage;
   private final IntSupplier shardCount;
@@ -52,8 +55,14 @@ public final class GrowthLimit {
   private double minSpareRatio = 1 / MAX_USED_FRACTION - 1;
   private boolean hasSpace = true;
 
-  /** The arrays have had room for this many blocks, so deletes make room for stores at once. */
+  /**
+   * The arrays have had room for this many blocks, so deletes make room for stores at once. It
+   * falls to the present count once a provider no longer has that room, as after a drain.
+   */
   private int highestBlockCount;
+
+  /** By provider, the estimate for {@link #highestBlockCount}. */
+  private final double[] highestBytes = new double[Membership.PROVIDER_COUNT];
 
   /** {@code movingFraction} is the part of the shard that a split has yet to write a copy of. */
   public GrowthLimit(
@@ -74,22 +83,35 @@ public final class GrowthLimit {
       return;
     }
     long[] storedBytes = countStoredBytes();
-    highestBlockCount = Math.max(highestBlockCount, directory.getBlockCount());
-    double splitGrowth = movingFraction.getAsDouble();
     double maxGrowth = 0;
+    boolean fitsHighestCount = true;
     hasSpace = true;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      double shardBytes =
-          Math.max(0, estimateBytes(format, provider) - (double) storedBytes[provider]);
-      requiredBytes[provider] = storedBytes[provider] + (long) shardBytes;
       ProviderSpace space = storage.measureSpace(provider);
-      double pendingBytes =
-          shardBytes * space.expansion() * shardCount.getAsInt() + space.incomingBytes();
-      double growth = space.usedBytes() > 0 ? pendingBytes / space.usedBytes() + splitGrowth : 0;
-      hasSpace &= space.spareRatio() >= computeSpareRatio(growth);
+      requiredBytes[provider] =
+          Math.max(storedBytes[provider], (long) estimateBytes(format, provider));
+      double growth =
+          computeGrowth(space, (double) (requiredBytes[provider] - storedBytes[provider]));
+      hasSpace &= space.spareRatio() >= computeSpareRatio(growth, MAX_USED_FRACTION);
       maxGrowth = Math.max(maxGrowth, growth);
+      double regrowth =
+          computeGrowth(space, highestBytes[provider] - (double) storedBytes[provider]);
+      fitsHighestCount &= space.spareRatio() >= computeSpareRatio(regrowth, MAX_REUSED_FRACTION);
     }
-    minSpareRatio = computeSpareRatio(maxGrowth);
+    minSpareRatio = computeSpareRatio(maxGrowth, MAX_USED_FRACTION);
+    if (!fitsHighestCount || directory.getBlockCount() > highestBlockCount) {
+      highestBlockCount = directory.getBlockCount();
+      Arrays.setAll(highestBytes, provider -> estimateBytes(format, provider));
+    }
+  }
+
+  /** Returns the bytes to come per used byte, if each shard adds {@code shardBytes}. */
+  private double computeGrowth(ProviderSpace space, double shardBytes) {
+    double pendingBytes =
+        Math.max(0, shardBytes) * space.expansion() * shardCount.getAsInt() + space.incomingBytes();
+    return space.usedBytes() > 0
+        ? pendingBytes / space.usedBytes() + movingFraction.getAsDouble()
+        : 0;
   }
 
   /** Returns the bytes of arrays and log pads by provider, before parity. */
@@ -131,8 +153,8 @@ public final class GrowthLimit {
         + fixedLogBytes;
   }
 
-  private static double computeSpareRatio(double growth) {
-    return (1 + growth) / MAX_USED_FRACTION - 1;
+  private static double computeSpareRatio(double growth, double maxUsedFraction) {
+    return (1 + growth) / maxUsedFraction - 1;
   }
 
   /** Returns spare bytes per used byte with which every provider admits all stores. */
