@@ -9,13 +9,19 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-@PagedEngineOnly
 class ShrinkingStoreTest {
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration IDLE_DURATION = Duration.ofSeconds(4);
 
-  /** The bound of docs/architecture.md for the sweep's least target of 4,096 slots. */
-  private static final int MAX_STORED_SLOTS = 12_970;
+  /**
+   * On the oblivious engine, the slots at all providers that docs/operations.md bounds: twice the
+   * arrays of 3,100 blocks in 32 closing partitions, and the log. On the paged one, the bound of
+   * docs/architecture.md for the sweep's least target of 4,096 slots.
+   */
+  private static final int MAX_STORED_SLOTS = TestCluster.IS_OBLIVIOUS ? 220_000 : 12_970;
+
+  private static final String WRITE_METRIC =
+      TestCluster.IS_OBLIVIOUS ? "vadelma_slots_written_total" : "vadelma_pages_written";
 
   @Test
   void writesStopAndSpaceReturnsAfterDeletes() throws IOException, InterruptedException {
@@ -23,19 +29,20 @@ class ShrinkingStoreTest {
       Map<String, byte[]> records = TestCluster.generateRecords("r", 20_000, 3000, 1);
       records.putAll(TestCluster.generateRecords("large", 1, 16 << 20, 2));
       cluster.storeRecords(records);
+      assertThat(cluster.sumMetric("vadelma_stored_slots")).isGreaterThan(MAX_STORED_SLOTS);
       List<String> deletedIds = records.keySet().stream().skip(1000).toList();
       TestCluster.runForEachId(deletedIds, cluster.client::deleteAsync);
       deletedIds.forEach(records::remove);
 
       Instant deadline = Instant.now().plus(CONVERGENCE_TIMEOUT);
-      double writtenPageCount;
+      double writtenSlotCount;
       do {
-        assertThat(Instant.now()).as("time at which pages are still written").isBefore(deadline);
-        writtenPageCount = cluster.sumMetric("vadelma_pages_written");
+        assertThat(Instant.now()).as("time at which slots are still written").isBefore(deadline);
+        writtenSlotCount = cluster.sumMetric(WRITE_METRIC);
         Thread.sleep(IDLE_DURATION);
-      } while (cluster.sumMetric("vadelma_pages_written") != writtenPageCount);
+      } while (cluster.sumMetric(WRITE_METRIC) != writtenSlotCount);
 
-      assertThat(writtenPageCount).isGreaterThan(MAX_STORED_SLOTS);
+      assertThat(writtenSlotCount).isGreaterThan(MAX_STORED_SLOTS);
       assertThat(cluster.sumMetric("vadelma_stored_slots")).isBetween(1.0, 1.0 * MAX_STORED_SLOTS);
       cluster.assertRecords(records);
     }

@@ -28,6 +28,9 @@ public final class JobSchedule {
 
   private static final int MAX_OUTPUT_COUNT = 2;
 
+  /** Keeps the writes for returning space below those of the stores that had filled it. */
+  private static final long MAX_SIZE_FACTOR = 2;
+
   private final ShardFormat format;
   private final PublicSizes sizes;
   private final BlockTable blocks;
@@ -206,7 +209,29 @@ public final class JobSchedule {
     partition.stashBlocks.add(block);
   }
 
+  /**
+   * Returns whether the pad arrays have over twice the slots that scheduled jobs would give them
+   * now, which happens only after N has fallen. That follows from public sizes.
+   */
+  public boolean hasOversizedArrays() {
+    long surplusSlotCount = 0;
+    for (SlotArray array : listBindableArrays()) {
+      ProviderSchedule schedule = schedules.get(Addresses.getShareIndex(array.getTier()));
+      long useCount = sizes.getBlockCount() + schedule.computeCycleLifetime();
+      surplusSlotCount +=
+          array.getStoredArray().slotCount()
+              - MAX_SIZE_FACTOR * PublicSizes.computeSlotCount(array.getBucketCount(), useCount);
+    }
+    return surplusSlotCount > 0;
+  }
+
   public void startRefresh() {
+    if (hasOversizedArrays()) {
+      for (int shareIndex = 0; shareIndex < Addresses.PROVIDER_COUNT; shareIndex++) {
+        schedules.get(shareIndex).shortenCycles(getClock(format.getProvider(shareIndex)));
+      }
+      summarizeJobs();
+    }
     refresh.restart();
   }
 

@@ -120,6 +120,33 @@ final class ProviderSchedule {
     return cycles.get(cycleOffset).getDueClock(partition) + cycles.get(cycleOffset).lag();
   }
 
+  /** Returns the most steps of its clock for which an array of one cycle would be sized now. */
+  long computeCycleLifetime() {
+    return sizes.getPeriod(isClosing) + Math.max(sizes.getLag(isClosing), cycles.getLast().lag());
+  }
+
+  /**
+   * Limits the fixed cycles to the present period, so that new arrays need fewer unused slots. The
+   * existing arrays are consumed earlier than they were sized for, and no job becomes overdue
+   * unless the next one already is.
+   */
+  void shortenCycles(long clock) {
+    long maxPeriod = sizes.getPeriod(isClosing);
+    long start = cycles.getFirst().start();
+    if (cycles.getFirst().period() > maxPeriod) {
+      Partition next = getNextPartition();
+      long dueClock =
+          Math.min(
+              getNextDueClock(), clock + maxPeriod * next.bucketCount / Addresses.BUCKET_COUNT);
+      start = dueClock - new Cycle(0, maxPeriod, 0).getDueClock(next);
+    }
+    for (int index = 0; index < cycles.size(); index++) {
+      Cycle cycle = cycles.get(index);
+      cycles.set(index, new Cycle(start, Math.min(cycle.period(), maxPeriod), cycle.lag()));
+      start += cycles.get(index).period();
+    }
+  }
+
   Snapshot createSnapshot() {
     long frozenCycleNumber = cycleNumber;
     int frozenNextBucket = nextBucket;

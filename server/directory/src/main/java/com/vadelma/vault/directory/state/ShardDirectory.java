@@ -469,6 +469,11 @@ public final class ShardDirectory {
     return hasFormat && tables.jobs.isRefreshing();
   }
 
+  /** Returns whether N has fallen so far that a refresh would free over half of the space. */
+  public boolean hasOversizedArrays() {
+    return tables.jobs.hasOversizedArrays();
+  }
+
   public boolean isJobDue(int provider) {
     return tables.jobs.isJobDue(provider);
   }

@@ -199,6 +199,9 @@ final class LogExtentSupply {
   void closeSpareExtents() {
     List.copyOf(spares).forEach(this::closeExtent);
     supersededCount = openingCount;
+    if (context.nanoTime() - lastTakeNanos > LEAD_NANOS) {
+      targetCount = MIN_SPARE_EXTENTS;
+    }
   }
 
   /** Must follow the proposal of the extent's last batch. */

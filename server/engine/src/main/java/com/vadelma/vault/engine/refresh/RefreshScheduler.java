@@ -17,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts a refresh for an erasure or a new key, and a repair for lost or misplaced pieces, one at a
- * time. The directory then continues it under any leader. Providers already know each cause.
+ * Starts a refresh for an erasure, a new key or a smaller shard, and a repair for lost or misplaced
+ * pieces, one at a time. The directory then continues it under any leader. Providers already know
+ * each cause.
  *
  * <p>An array with a damaged slot outlives a refresh. So each cause needs a new event before it
  * starts another, or a provider could keep a shard without requests writing.
@@ -35,6 +36,9 @@ public final class RefreshScheduler {
 
   private static final long IDLE_LACKING_NANOS = SECONDS.toNanos(1);
 
+  /** How long N must be unchanged, so that one refresh follows a bulk delete instead of several. */
+  private static final long STABLE_SIZE_NANOS = SECONDS.toNanos(5);
+
   private final LeaderContext context;
   private final ShardDirectory directory;
   private final Proposer proposer;
@@ -43,6 +47,8 @@ public final class RefreshScheduler {
   private final BooleanSupplier isInUse;
   private final RepairSelector repairs;
   private boolean isProposed;
+  private int publicBlockCount;
+  private long resizeNanos;
 
   /** Allows one refresh for returned slots per period of use, since a provider causes them. */
   private boolean mayReleaseKeptExtents = true;
@@ -75,6 +81,10 @@ public final class RefreshScheduler {
   private void startDueRefresh() {
     repairs.scanExtents();
     mayReleaseKeptExtents |= isInUse.getAsBoolean();
+    if (directory.getPublicBlockCount() != publicBlockCount) {
+      publicBlockCount = directory.getPublicBlockCount();
+      resizeNanos = context.nanoTime();
+    }
     if (isProposed
         || directory.isRefreshing()
         || !storage.isWritable()
@@ -92,6 +102,9 @@ public final class RefreshScheduler {
     } else {
       long lackingNanos = isInUse.getAsBoolean() ? BUSY_LACKING_NANOS : IDLE_LACKING_NANOS;
       proposeRepair(repairs.takeDueExtents(replacementNanos, lackingNanos));
+      if (!isProposed && isShrinkDue()) {
+        proposeRefresh("deleted records");
+      }
     }
   }
 
@@ -132,6 +145,10 @@ public final class RefreshScheduler {
         && (hasExpiredExtent()
             || directory.getOldestKeyGeneration() < context.getKeyring().getCurrentGeneration())
         && directory.getDamage().countSlots(SlotState.MISSING) == 0;
+  }
+
+  private boolean isShrinkDue() {
+    return context.nanoTime() - resizeNanos >= STABLE_SIZE_NANOS && directory.hasOversizedArrays();
   }
 
   private boolean isKeyOutdated() {
