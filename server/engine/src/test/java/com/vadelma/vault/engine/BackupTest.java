@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -280,6 +281,28 @@ class BackupTest {
       assertThat(backup.getLeaderStatus().backupBacklogExtents()).isZero();
     }
     assertThat(backup.recover().backup().damage()).isEmpty();
+  }
+
+  @Test
+  void markerThatANodeHasMissedGetsItsThirdCopy() {
+    fixture.storeRecords(0, 5, 1);
+    backup.advanceMillis(12_000);
+    List<MemoryNode> nodes =
+        List.of(backup.listHolders(1).getFirst(), backup.listHolders(2).getFirst());
+    nodes.forEach(node -> node.setRejectedRequests(BackupFixture::isMarker));
+    assertThat(fixture.execute(BackupFixture.createDelete(0))).isInstanceOf(Outcome.Deleted.class);
+    nodes.forEach(node -> node.setRejectedRequests(_ -> false));
+
+    backup.advanceMillis(30_000);
+
+    for (int provider : List.of(1, 2)) {
+      Map<Label, Long> copyCounts =
+          backup.listNodes(provider).stream()
+              .flatMap(node -> node.listItems().stream())
+              .collect(Collectors.groupingBy(label -> label, Collectors.counting()));
+      assertThat(Set.copyOf(copyCounts.values())).contains(3L).doesNotContain(2L);
+    }
+    assertThat(backup.countPutsWithin(300_000)).isZero();
   }
 
   @Test

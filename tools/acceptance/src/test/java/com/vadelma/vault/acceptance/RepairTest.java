@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -97,25 +98,33 @@ class RepairTest {
   @Test
   void twoEmptyNodesRecopyFromTheThird() throws IOException {
     waitUntilRedundant(2);
-    for (String name : List.of("p2-n0", "p2-n1")) {
-      cluster.nodes.killNode(name);
-      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
-    }
-    cluster.restoreNodes();
+    replaceDisks(List.of("p2-n0", "p2-n1"));
     waitUntilRedundant(2);
   }
 
+  /** The second loss leaves only four pieces of each stripe, two of which the repair wrote. */
   @Test
+  @ObliviousEngineOnly
+  void stripesOfTwoEmptyNodesAreRewrittenAndSurviveTheLossOfTwoOthers() throws IOException {
+    waitUntilRedundant(1);
+    assertThat(listPieces(1).values()).anyMatch(labelsByNode -> labelsByNode.size() == 6);
+
+    replaceDisks(List.of("p1-n0", "p1-n5"));
+    waitUntilRedundant(1);
+
+    cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+    replaceDisks(List.of("p1-n1", "p1-n3"));
+    cluster.assertRecords(records);
+    waitUntilRedundant(1);
+    assertThat(cluster.sumMetric("vadelma_kept_extents")).as("extents with a lost slot").isZero();
+  }
+
+  @Test
+  @PagedEngineOnly
   void twoEmptyNodesRebuildTheirPiecesFromTheOtherFour() throws IOException {
     waitUntilRedundant(1);
     Map<Label, List<Set<Label>>> originals = listPieces(1);
-    List<String> names = List.of("p1-n0", "p1-n5");
-    cluster.nodes.killNodes(names);
-    for (String name : names) {
-      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
-    }
-
-    cluster.restoreNodes();
+    replaceDisks(List.of("p1-n0", "p1-n5"));
     waitUntilRedundant(1);
     Map<Label, List<Set<Label>>> rebuilt = listPieces(1);
     // The sweep may delete an extent meanwhile.
@@ -153,7 +162,31 @@ class RepairTest {
     assertThat(countCopies(3).keySet()).doesNotContainAnyElementsOf(deletedLabels);
   }
 
+  /** No client reads the corrupt items, so only the scrub can start the repair. */
   @Test
+  @ObliviousEngineOnly
+  void scrubFindsBitRotAndRepairRewritesEachCorruptExtent() throws IOException {
+    String name = "p1-n1";
+    waitUntilRedundant(1);
+    Map<Label, List<Set<Label>>> pieces = listPieces(1);
+    Set<Label> corruptExtents =
+        corruptShares(name, pieces.keySet()).keySet().stream()
+            .map(StoredShare::extent)
+            .collect(Collectors.toSet());
+    assertThat(corruptExtents).anyMatch(extent -> pieces.get(extent).size() == 6);
+
+    waitUntil(
+        "the node reports it",
+        () -> Files.readString(cluster.nodes.getLogFile(name)).contains("corrupt share"));
+    waitUntil(
+        "each corrupt extent is deleted at all nodes",
+        () -> Collections.disjoint(listPieces(1).keySet(), corruptExtents));
+    waitUntilRedundant(1);
+    assertThat(cluster.sumMetric("vadelma_kept_extents")).as("extents with a lost slot").isZero();
+  }
+
+  @Test
+  @PagedEngineOnly
   void scrubFindsBitRotAndRepairRestoresTheShare() throws IOException {
     String name = "p1-n1";
     waitUntilRedundant(1);
@@ -190,6 +223,15 @@ class RepairTest {
     waitUntilRedundant(0);
     cluster.restoreNodes();
     waitUntilRedundant(0);
+  }
+
+  /** Kills the nodes {@code names}, empties their disks, and starts all nodes that are down. */
+  private static void replaceDisks(List<String> names) throws IOException {
+    cluster.nodes.killNodes(names);
+    for (String name : names) {
+      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
+    }
+    cluster.restoreNodes();
   }
 
   private static void overwriteRecords() {

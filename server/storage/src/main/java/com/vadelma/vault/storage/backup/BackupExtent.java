@@ -88,16 +88,10 @@ final class BackupExtent {
   /**
    * Sends {@code items}, of equal sizes and consecutive indexes, to the copies at {@code provider}.
    *
-   * @param isNeeded whether a node that misses them has an incomplete copy
    * @param onComplete runs once, in a later task, with whether a quorum of verified nodes has them
    */
   void putItems(
-      int provider,
-      int firstIndex,
-      int itemCount,
-      byte[] items,
-      boolean isNeeded,
-      BooleanConsumer onComplete) {
+      int provider, int firstIndex, int itemCount, byte[] items, BooleanConsumer onComplete) {
     List<Label> labels =
         IntStream.range(firstIndex, firstIndex + itemCount)
             .mapToObj(index -> context.format.computeItemLabel(provider, name, index))
@@ -110,7 +104,7 @@ final class BackupExtent {
                 labels,
                 items,
                 Request.Put.Stream.BACKUP));
-    var write = new QuorumWrite(getQuorum(provider), isNeeded, onComplete);
+    var write = new QuorumWrite(getQuorum(provider), onComplete);
     for (Copy copy : copies) {
       StorageNode node = findNode(copy);
       if (copy.provider == provider && node != null) {
@@ -141,7 +135,6 @@ final class BackupExtent {
           firstIndex,
           itemCount,
           items[provider],
-          true,
           isDurable -> {
             if (pendingCount[0] > 0 && (!isDurable || --pendingCount[0] == 0)) {
               pendingCount[0] = 0;
@@ -155,15 +148,13 @@ final class BackupExtent {
     int unansweredCount;
 
     private final int quorum;
-    private final boolean isNeeded;
     private final BooleanConsumer onComplete;
     private final List<Copy> failedCopies = new ArrayList<>();
     private int durableCount;
     private boolean isComplete;
 
-    QuorumWrite(int quorum, boolean isNeeded, BooleanConsumer onComplete) {
+    QuorumWrite(int quorum, BooleanConsumer onComplete) {
       this.quorum = quorum;
-      this.isNeeded = isNeeded;
       this.onComplete = onComplete;
     }
 
@@ -175,7 +166,7 @@ final class BackupExtent {
       }
       boolean isDurable = durableCount >= quorum;
       // Nothing relies on a write that has failed, so missing it damages no copy.
-      if (isDurable && isNeeded) {
+      if (isDurable) {
         hasDurableItem = true;
         failedCopies.forEach(failed -> failed.isIncomplete = true);
       }

@@ -210,13 +210,11 @@ final class SegmentWriter {
       BooleanConsumer onComplete) {
     var put = new PendingPut(provider, context.nanoTime(), firstIndex);
     pendingPuts.add(put);
-    boolean hasBody = items.length > BackupFormat.HEADER_BYTES;
     current.putItems(
         provider,
         firstIndex,
         itemCount,
         items,
-        hasBody,
         isDurable -> {
           // A put of an earlier segment says nothing about the nodes of this one.
           if (pendingPuts.remove(put) && !isDurable) {
