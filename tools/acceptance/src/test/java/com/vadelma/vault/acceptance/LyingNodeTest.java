@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
@@ -18,7 +19,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** One provider node holds, and so lists, extents that no gateway wrote. */
-@PagedEngineOnly
 class LyingNodeTest {
   private static final String LYING_NODE = "p0-n0";
   private static final int INVENTED_EXTENT_COUNT = 48;
@@ -28,7 +28,11 @@ class LyingNodeTest {
     try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(1))) {
       Map<String, byte[]> records = TestCluster.generateRecords("before", 100, 2000, 1);
       cluster.storeRecords(records);
-      storeInventedExtents(cluster);
+      if (TestCluster.IS_OBLIVIOUS) {
+        storeInventedExtents(cluster);
+      } else {
+        storeInventedPagedExtents(cluster);
+      }
 
       // A new leader lists the nodes before it serves.
       cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
@@ -56,10 +60,34 @@ class LyingNodeTest {
   }
 
   /**
+   * Two thirds of the labels decode to an array or a backup of shard 0. The keys only save the 2^24
+   * random labels that a node needs for each of those.
+   */
+  private static void storeInventedExtents(TestCluster cluster) throws IOException {
+    var labels = new ArrayLabels(new ProviderDisks(cluster.nodes).getKeyring(), 0, 0);
+    int[] indexes = {ArrayLabels.EXTENT_INDEX, ArrayLabels.BACKUP_INDEX, 0xff};
+    var random = new Random(1);
+    try (var storage = new StorageClient(cluster.nodes, "g0")) {
+      for (int index = 0; index < INVENTED_EXTENT_COUNT; index++) {
+        long[] words = {
+          random.nextLong(),
+          ArrayLabels.packIndex(random.nextLong(1L << 40), indexes[index % indexes.length])
+        };
+        labels.encodeIds(words);
+        Request.Put shares = StorageClient.createPut(random, 2);
+        var put =
+            new Request.Put(
+                labels.getOwner(), new Label(words[0], words[1]), shares.labels(), shares.shares());
+        assertThat(storage.call(LYING_NODE, put)).isInstanceOf(Response.Done.class);
+      }
+    }
+  }
+
+  /**
    * Two thirds of the labels decode to shard 0 and a valid kind. The keys only save the 2^23 random
    * labels that a node needs for each of those.
    */
-  private static void storeInventedExtents(TestCluster cluster) throws IOException {
+  private static void storeInventedPagedExtents(TestCluster cluster) throws IOException {
     GatewayConfig config = GatewayConfig.load(cluster.nodes.getNode("g0").bundleDirectory());
     Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
     LabelCipher cipher = LabelCipher.forExtents(keyring, 0);

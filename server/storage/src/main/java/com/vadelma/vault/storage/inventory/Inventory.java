@@ -79,6 +79,7 @@ public final class Inventory {
     boolean hasOutcome;
     boolean hasFailed;
     boolean isAwaitingBarrier;
+    boolean hasInventedLabel;
     long lastListingNanos;
   }
 
@@ -185,6 +186,13 @@ public final class Inventory {
       incompleteListingCount += listing.lackedCounters().isEmpty() ? 0 : 1;
       table.markVerified(node, listing.incarnation());
       collectOrphans(node, listing.orphans());
+      if (listing.hasInventedLabel() && !state.hasInventedLabel) {
+        state.hasInventedLabel = true;
+        LOG.warn(
+            "Shard {}: node {} lists extents that no gateway wrote; replace the node.",
+            table.getEnvironment().shard(),
+            node.getMember().name());
+      }
     }
     updateCoverage();
   }

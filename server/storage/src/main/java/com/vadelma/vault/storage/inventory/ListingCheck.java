@@ -48,8 +48,10 @@ final class ListingCheck {
    *
    * @param lackedCounters the finished arrays and log extents of which it lacks items
    * @param orphans the extents that the directory has released
+   * @param hasInventedLabel whether it lists a label that decodes to the id of no extent
    */
-  record Consistent(long incarnation, LongSet lackedCounters, List<ExtentId> orphans)
+  record Consistent(
+      long incarnation, LongSet lackedCounters, List<ExtentId> orphans, boolean hasInventedLabel)
       implements Outcome {}
 
   private final NodeTable table;
@@ -122,8 +124,11 @@ final class ListingCheck {
     Map<ExtentId, ExtentSummary> summaryById = new HashMap<>();
     List<ExtentId> orphans = new ArrayList<>();
     @Nullable ExtentSummary unknown = null;
+    boolean hasInventedLabel = false;
     for (int index = 0; index < count; index++) {
-      if (ArrayLabels.getIndex(ids[2 * index + 1]) != ArrayLabels.EXTENT_INDEX) {
+      int idIndex = ArrayLabels.getIndex(ids[2 * index + 1]);
+      if (idIndex != ArrayLabels.EXTENT_INDEX) {
+        hasInventedLabel |= idIndex != ArrayLabels.BACKUP_INDEX;
         continue;
       }
       ExtentSummary summary = summaries.get(index);
@@ -139,7 +144,11 @@ final class ListingCheck {
       }
     }
     var outcome =
-        new Consistent(listing.state().incarnation(), findLackedArrays(summaryById), orphans);
+        new Consistent(
+            listing.state().incarnation(),
+            findLackedArrays(summaryById),
+            orphans,
+            hasInventedLabel);
     Runnable checkBackup =
         () ->
             checkBatches(
