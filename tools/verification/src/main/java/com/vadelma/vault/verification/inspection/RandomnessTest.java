@@ -9,8 +9,9 @@ import java.util.Locale;
  * threshold of 7 standard deviations in fewer than one run in a million.
  */
 public final class RandomnessTest {
+  public static final int MIN_SAMPLE_COUNT = 2560;
+
   private static final double MAX_DEVIATIONS = 7;
-  private static final int MIN_SAMPLE_COUNT = 2560;
 
   private final boolean testsOrder;
   private final long[] pairCounts = new long[1 << 16];

@@ -9,6 +9,7 @@ import com.vadelma.vault.verification.inspection.FileSearch;
 import com.vadelma.vault.verification.obliviousness.ObliviousnessSuite;
 import com.vadelma.vault.verification.obliviousness.ObliviousnessSuite.Size;
 import com.vadelma.vault.verification.obliviousness.Run;
+import com.vadelma.vault.verification.obliviousness.logs.ExistingLogs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,10 +47,7 @@ public final class LeakageCommand implements Callable<Integer> {
           "--workload",
           "--without",
           "--virtual-load",
-          "--nodes-per-provider",
-          "--cluster",
-          "--provider-logs",
-          "--had-faults");
+          "--nodes-per-provider");
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
@@ -213,6 +211,9 @@ public final class LeakageCommand implements Callable<Integer> {
         throw new ConfigException(option + " applies only to the paged engine; omit it");
       }
     }
+    if (clusterFile != null || !logDirectories.isEmpty()) {
+      return checkObliviousLogs();
+    }
     if (small && deployedShard) {
       throw new ConfigException("--deployed-shard excludes --small");
     }
@@ -224,6 +225,22 @@ public final class LeakageCommand implements Callable<Integer> {
     boolean hasPassed = suite.executeRuns(runs, clusterCount);
     deleteIfEmpty(directory);
     return hasPassed;
+  }
+
+  private boolean checkObliviousLogs() throws IOException {
+    if (clusterFile != null && !logDirectories.isEmpty()) {
+      throw new ConfigException("--provider-logs excludes --cluster");
+    }
+    ExistingLogs logs =
+        clusterFile != null
+            ? ExistingLogs.readCluster(ClusterFile.read(clusterFile))
+            : ExistingLogs.readDirectories(logDirectories);
+    return new ObliviousnessSuite(
+            parentDirectory, overrides::applyTo, specification.commandLine().getOut())
+        .reportFindings(
+            "Exact checks on the request logs of "
+                + (clusterFile != null ? clusterFile : logDirectories),
+            logs.checkRequests(hadFaults));
   }
 
   private Path createDirectory() throws IOException {

@@ -76,6 +76,17 @@ public final class ObliviousnessSuite {
         printRun(runs.get(index), results.get(index));
       }
     }
+    return printSummary();
+  }
+
+  /** Prints {@code findings} under {@code title}, and returns whether all of them passed. */
+  public boolean reportFindings(String title, List<Finding> findings) {
+    output.println(title);
+    findings.forEach(finding -> printRow(finding.verdict() == Verdict.NO_LEAK, finding));
+    return printSummary();
+  }
+
+  private boolean printSummary() {
     output.println();
     output.println(failureCount == 0 ? "All checks passed." : failureCount + " checks FAILED.");
     output.flush();

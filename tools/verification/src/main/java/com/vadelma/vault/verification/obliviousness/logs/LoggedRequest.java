@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param itemBytes for a put, the size of each item
  * @param extent for a put, the extent that receives the items
  * @param stream for a put, its stream
- * @param identifiers the owner value and the request id, where the request has them
+ * @param identifiers the owner value, which a put has first, and the request id
  */
 public record LoggedRequest(
     int provider,
@@ -80,6 +80,10 @@ public record LoggedRequest(
       StorageMember node, long timeMicros, Type type, List<Label> labels, int[] masks) {
     return new LoggedRequest(
         node.provider(), node.id(), timeMicros, type, labels, masks, 0, null, null, List.of());
+  }
+
+  String describeEvent(String description) {
+    return "provider %d at %d us: %s".formatted(provider, timeMicros, description);
   }
 
   int countSlots() {

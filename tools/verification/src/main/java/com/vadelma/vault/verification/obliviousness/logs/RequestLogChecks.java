@@ -39,17 +39,18 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * Replays the pooled request logs of one shard, and checks them without keys or ground truth. It
- * recognizes the hedged gets of whole copies, but not those of stripes.
- */
+/** Replays pooled request logs, and checks them without keys or ground truth. */
 public final class RequestLogChecks {
   private static final int FULL_MASK = (1 << ITEM_SLOTS) - 1;
   private static final int POSITION_BIN_COUNT = 16;
 
   private record NodeLabel(int node, Label label) {}
 
+  /** A round's get of the slots {@code mask} of {@code item}, which its node had served before. */
+  private record RepeatedRead(LoggedRequest get, Item item, int mask) {}
+
   private static final class Item {
+    final Label extent;
     final List<Item> column;
     final int index;
     final long putMicros;
@@ -59,7 +60,8 @@ public final class RequestLogChecks {
     /**
      * {@code column} has the items of this one's extent at its node, in the order of their puts.
      */
-    Item(List<Item> column, long putMicros) {
+    Item(Label extent, List<Item> column, long putMicros) {
+      this.extent = extent;
       this.column = column;
       this.putMicros = putMicros;
       index = column.size();
@@ -84,19 +86,49 @@ public final class RequestLogChecks {
 
   private final Map<NodeLabel, Integer> roundMasks = new HashMap<>();
   private final Map<Check, List<String>> violations = new EnumMap<>(Check.class);
+  private final List<RepeatedRead> repeatedReads = new ArrayList<>();
+
+  /** Whole copies have one column, and stripes one per node. */
+  private final Map<Label, List<List<Item>>> distinctColumnsByExtent = new HashMap<>();
+
   private final Set<Integer> arrayItemSizes;
+  private final Set<Long> shardOwners = new HashSet<>();
+  private int documentItemBytes;
   private long roundSlotCount;
   private long consumedColumnCount;
 
-  private RequestLogChecks(ShardSettings settings) {
+  private RequestLogChecks(List<LoggedRequest> requests, int padBytes) {
     arrayItemSizes =
-        Stream.of(StoredArray.SHARE_BYTES, settings.padFormat().getPadBytes())
+        Stream.of(StoredArray.SHARE_BYTES, padBytes)
             .map(valueBytes -> ITEM_SLOTS * (valueBytes + SlotCipher.OVERHEAD_BYTES))
             .collect(Collectors.toSet());
+    for (LoggedRequest put : requests) {
+      if (put.type() == LoggedRequest.Type.PUT
+          && (put.stream() != Request.Put.Stream.DATA
+              || arrayItemSizes.contains(put.itemBytes()))) {
+        shardOwners.add(put.identifiers().getFirst());
+      }
+    }
+    for (LoggedRequest request : requests) {
+      recordIdentifiers(request);
+      switch (request.type()) {
+        case PUT -> replayPut(request);
+        case ROUND_GET -> replayRoundGet(request);
+        case BULK_GET -> markSlotsRead(request);
+        case DELETE -> replayDelete(request);
+        case WHOLE_GET -> {}
+      }
+    }
+    for (RepeatedRead read : repeatedReads) {
+      if (!isInRebuiltStripe(read)) {
+        addViolation(
+            SINGLE_READ, read.get(), "a slot of extent " + read.item().extent + " was read");
+      }
+    }
   }
 
   /**
-   * Returns the findings of all checks.
+   * Returns the findings of all checks, for one shard that stores whole copies.
    *
    * @param requests in the order of their arrival
    * @param hasSendTimes whether the gets of one round have one time. Otherwise the sizes of rounds
@@ -107,18 +139,31 @@ public final class RequestLogChecks {
       ShardSettings settings,
       AgePhases phases,
       boolean hasSendTimes) {
-    var checks = new RequestLogChecks(settings);
-    for (LoggedRequest request : requests) {
-      checks.recordIdentifiers(request);
-      switch (request.type()) {
-        case PUT -> checks.replayPut(request);
-        case ROUND_GET -> checks.replayRoundGet(request);
-        case BULK_GET -> checks.markSlotsRead(request);
-        case DELETE -> checks.replayDelete(request);
-        case WHOLE_GET -> {}
-      }
+    var checks = new RequestLogChecks(requests, settings.padFormat().getPadBytes());
+    var findings = new ArrayList<>(checks.listFindings(phases, hasSendTimes));
+    findings.addAll(LabelChecks.checkLabels(requests, checks::isDocumentPut));
+    findings.sort(Comparator.comparing(Finding::check));
+    return findings;
+  }
+
+  /** Returns the findings of the checks that hold for any workload, layout and shard count. */
+  static List<Finding> checkAnyWorkload(List<LoggedRequest> requests, boolean hadFaults) {
+    var checks = new RequestLogChecks(requests, StoredArray.SEED_BYTES);
+    var findings = new ArrayList<>(LabelChecks.checkLabels(requests, checks::isDocumentPut));
+    if (!hadFaults) {
+      findings.add(checks.createFinding(SINGLE_READ, checks.roundSlotCount, "slots"));
     }
-    return checks.listFindings(phases, hasSendTimes);
+    findings.add(checks.createFinding(PUBLIC_SIZES, checks.items.size(), "items"));
+    if (requests.stream().map(LoggedRequest::provider).distinct().count() > 1) {
+      findings.add(checks.checkIdentifiers());
+    }
+    findings.sort(Comparator.comparing(Finding::check));
+    return findings;
+  }
+
+  /** The owner of a document, such as the membership, puts no array, log batch or backup. */
+  private boolean isDocumentPut(LoggedRequest put) {
+    return !shardOwners.contains(put.identifiers().getFirst());
   }
 
   private void addViolation(Check check, LoggedRequest request, String description) {
@@ -148,12 +193,20 @@ public final class RequestLogChecks {
 
   private void replayPut(LoggedRequest put) {
     Label extent = Objects.requireNonNull(put.extent());
-    if (put.stream() == Request.Put.Stream.LOG && !extent.namesWriteProbeExtent()) {
+    if (extent.namesWriteProbeExtent() || put.stream() == Request.Put.Stream.BACKUP) {
+      return;
+    }
+    if (isDocumentPut(put)) {
+      documentItemBytes = documentItemBytes == 0 ? put.itemBytes() : documentItemBytes;
+      if (put.itemBytes() != documentItemBytes) {
+        addViolation(PUBLIC_SIZES, put, "a document's item has " + put.itemBytes() + " bytes");
+      }
+    } else if (put.stream() == Request.Put.Stream.LOG) {
       int cellBytes = StoredArray.SHARE_BYTES + SlotCipher.OVERHEAD_BYTES;
       if (put.itemBytes() != cellBytes * SizeLadder.roundUp(put.itemBytes() / cellBytes)) {
         addViolation(PUBLIC_SIZES, put, "a log batch has " + put.itemBytes() + " bytes");
       }
-    } else if (put.stream() != Request.Put.Stream.BACKUP && !extent.namesWriteProbeExtent()) {
+    } else {
       if (!arrayItemSizes.contains(put.itemBytes())) {
         addViolation(PUBLIC_SIZES, put, "an item has " + put.itemBytes() + " bytes");
       }
@@ -162,15 +215,36 @@ public final class RequestLogChecks {
       List<Item> column =
           columnsByExtent.computeIfAbsent(
               new NodeLabel(put.node(), extent),
-              _ -> firstCopy == null ? new ArrayList<>() : firstCopy.column);
+              _ -> firstCopy == null ? addColumn(extent) : firstCopy.column);
       for (Label label : put.labels()) {
         if (!items.containsKey(label)) {
-          var item = new Item(column, put.timeMicros());
+          var item = new Item(extent, column, put.timeMicros());
           column.add(item);
           items.put(label, item);
         }
       }
     }
+  }
+
+  private List<Item> addColumn(Label extent) {
+    var column = new ArrayList<Item>();
+    distinctColumnsByExtent.computeIfAbsent(extent, _ -> new ArrayList<>()).add(column);
+    return column;
+  }
+
+  /**
+   * A hedge reads a position from the other columns of its stripe, whose own rounds may read it
+   * too. Only a hedge reads parity, so only then has the position been read from over k columns.
+   */
+  private boolean isInRebuiltStripe(RepeatedRead read) {
+    List<List<Item>> columns = distinctColumnsByExtent.getOrDefault(read.item().extent, List.of());
+    int index = read.item().index;
+    long readColumnCount =
+        columns.stream()
+            .filter(column -> index < column.size())
+            .filter(column -> (column.get(index).roundMask & read.mask()) == read.mask())
+            .count();
+    return columns.size() > 1 && readColumnCount > columns.size() - ShardSettings.PARITY_PIECES;
   }
 
   private void replayRoundGet(LoggedRequest get) {
@@ -184,9 +258,13 @@ public final class RequestLogChecks {
       int mask = get.masks()[index];
       var key = new NodeLabel(get.node(), label);
       Item item = items.get(label);
-      if (item == null || (roundMasks.getOrDefault(key, 0) & mask) != 0) {
-        addViolation(SINGLE_READ, get, "a slot of " + label + " is unknown or was read");
+      if (item == null) {
+        addViolation(SINGLE_READ, get, label + " is not an item of an array");
         return;
+      }
+      int repeatedMask = roundMasks.getOrDefault(key, 0) & mask;
+      if (repeatedMask != 0) {
+        repeatedReads.add(new RepeatedRead(get, item, repeatedMask));
       }
       roundMasks.merge(key, mask, (first, second) -> first | second);
       isHedge |= (item.roundMask & mask) != 0;
@@ -258,9 +336,12 @@ public final class RequestLogChecks {
     findings.add(
         createFinding(
             PUBLIC_SIZES, items.size(), "items, and " + roundCount + " rounds at pad providers"));
-    findings.add(createFinding(DISJOINT_IDENTIFIERS, providersByIdentifier.size(), "identifiers"));
-    findings.sort(Comparator.comparing(Finding::check));
+    findings.add(checkIdentifiers());
     return findings;
+  }
+
+  private Finding checkIdentifiers() {
+    return createFinding(DISJOINT_IDENTIFIERS, providersByIdentifier.size(), "identifiers");
   }
 
   /** A reading step selects one slot at each pad provider. */

@@ -1,10 +1,14 @@
 package com.vadelma.vault.verification.obliviousness.logs;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
-import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the file that a node writes with {@code --request-log}. */
@@ -35,19 +40,30 @@ final class RequestLogReader {
 
   private RequestLogReader() {}
 
-  /** The node must have stopped in order, so that the last request is complete. */
+  /** Omits the last request if a running or killed node has written only a part of it. */
   static List<LoggedRequest> readRequests(Path file, int provider, int node) throws IOException {
     var requests = new ArrayList<LoggedRequest>();
     var lines = new ArrayList<Line>();
-    try (BufferedReader reader = Files.newBufferedReader(file)) {
-      for (String text = reader.readLine(); text != null; text = reader.readLine()) {
-        Line line = Json.MAPPER.readValue(text, Line.class);
+    try (InputStream input = Files.newInputStream(file);
+        MappingIterator<Line> iterator =
+            Json.MAPPER
+                .readerFor(Line.class)
+                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readValues(file.toString().endsWith(".gz") ? new GZIPInputStream(input) : input)) {
+      while (iterator.hasNextValue()) {
+        Line line = iterator.nextValue();
         if (!lines.isEmpty() && lines.getFirst().batch != line.batch) {
           requests.add(createRequest(lines, provider, node));
           lines.clear();
         }
         lines.add(line);
       }
+    } catch (JsonProcessingException e) {
+      if (!e.getOriginalMessage().startsWith("Unexpected end-of-input")) {
+        throw new ConfigException(
+            file + " is not a request log: line " + e.getLocation().getLineNr() + " is malformed");
+      }
+      lines.clear();
     }
     if (!lines.isEmpty()) {
       requests.add(createRequest(lines, provider, node));

@@ -1,6 +1,7 @@
 package com.vadelma.vault.verification.obliviousness.virtual;
 
 import com.vadelma.vault.directory.blocks.ArrayTable;
+import com.vadelma.vault.directory.blocks.BlockTable;
 import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import java.lang.reflect.Field;
@@ -8,11 +9,17 @@ import java.lang.reflect.Field;
 /**
  * Reads the ground truth that a directory keeps private, since no product code may depend on it.
  */
-final class DirectoryInspector {
+public final class DirectoryInspector {
   private DirectoryInspector() {}
 
   static ArrayTable getArrays(ShardDirectory directory) {
     return (ArrayTable) readField(readField(directory, "tables"), "arrays");
+  }
+
+  /** Returns the address of share {@code shareIndex} of {@code block}, which is not pinned. */
+  public static int getAddress(ShardDirectory directory, int block, int shareIndex) {
+    var blocks = (BlockTable) readField(readField(directory, "tables"), "blocks");
+    return blocks.getAddress(block, shareIndex);
   }
 
   /** Returns the last round in constant time. The window must have one. */
