@@ -47,6 +47,7 @@ class PostgresqlProviderTest {
   private static final String SINGLE = "p2-pg";
   private static final String REPLICATED = "p3-pg";
   private static final String STANDBY_NAMES = "synchronous_standby_names";
+  private static final int ARRAY_ITEM_BYTES = 16 << 10;
   private static final List<AutoCloseable> RESOURCES = new ArrayList<>();
 
   private static PostgresqlServer single;
@@ -291,7 +292,10 @@ class PostgresqlProviderTest {
     List<String> lengths =
         queryColumn(single, "SELECT DISTINCT length(share) FROM vadelma_v1_shares");
     if (TestCluster.IS_OBLIVIOUS) {
-      assertThat(lengths).map(Integer::valueOf).allMatch(PostgresqlProviderTest::isRoundedLength);
+      assertThat(lengths)
+          .map(Integer::valueOf)
+          .contains(ARRAY_ITEM_BYTES)
+          .allMatch(PostgresqlProviderTest::isRoundedLength);
     } else {
       assertThat(lengths).containsExactly("4608");
     }

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 /** Reads the providers' disks with the keys, in a cluster of {@link ObservedGatewayMain}. */
 final class ProviderDisks {
   /** Small enough that a few megabytes of records make segment files be recycled. */
-  static final long CAPACITY_MIB = TestCluster.IS_OBLIVIOUS ? 256 : 64;
+  static final long CAPACITY_MIB = TestCluster.IS_OBLIVIOUS ? 192 : 64;
 
   private static final int MAX_OPEN_ATTEMPTS = 5;
 
@@ -97,7 +97,7 @@ final class ProviderDisks {
     return shares;
   }
 
-  private Optional<byte[]> readShare(int provider, Label label) throws IOException {
+  Optional<byte[]> readShare(int provider, Label label) throws IOException {
     for (String name : nodes.getProviderNodeNames(provider)) {
       try (var reader = openReader(nodes.getDataDirectory(name))) {
         Optional<byte[]> share = reader.readShare(label);
@@ -141,6 +141,13 @@ final class ProviderDisks {
 
   static byte[] encodeLabel(Label label) {
     return ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array();
+  }
+
+  /**
+   * Returns the mean that a node has received in slots of 1 KiB, if providers keep whole copies.
+   */
+  static double computeWrittenMibPerNode(TestCluster cluster) {
+    return cluster.sumMetric("vadelma_slots_written_total") / Membership.PROVIDER_COUNT / 1024;
   }
 
   /** Returns the files of all provider nodes. Tolerates files that are deleted meanwhile. */

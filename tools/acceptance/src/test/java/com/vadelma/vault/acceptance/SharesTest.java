@@ -7,12 +7,14 @@ import com.vadelma.vault.acceptance.ObservedGatewayMain.Page;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.provider.ShareReader;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,12 @@ import org.junit.jupiter.api.io.TempDir;
 class SharesTest {
   private static final int RECORD_COUNT = 700;
   private static final int BODY_BYTES = 2000;
+
+  /** Has 1.3 times the bytes of the least cache. */
+  private static final int UNCACHED_RECORD_COUNT = TestCluster.IS_OBLIVIOUS ? 2800 : RECORD_COUNT;
+
+  /** A tiny shard's eviction period and lag, and as much again for the backup's delay. */
+  private static final int MAX_PINNED_STEPS = 4096;
 
   private static TestCluster cluster;
   private static ProviderDisks disks;
@@ -70,18 +78,53 @@ class SharesTest {
   }
 
   @Test
+  @Order(1)
+  @ObliviousEngineOnly
+  void fourSharesOfTheLogOrOfArraysOpenAndAnyThreeDoNot() throws IOException {
+    byte[] body = "a diagnosis that no provider may read".getBytes(UTF_8);
+    cluster.client.put("Condition/1", body);
+    String stepMetric = "vadelma_reading_steps_total";
+    double endStepCount = cluster.sumMetric(stepMetric) + MAX_PINNED_STEPS;
+    Polling.Condition hasLeftWindow =
+        () ->
+            cluster.client.get("absent").isEmpty() && cluster.sumMetric(stepMetric) > endStepCount;
+    assertThat(Polling.waitUntil(Duration.ofMinutes(2), hasLeftWindow)).isTrue();
+
+    try {
+      for (String name : cluster.nodes.getGatewayNames()) {
+        cluster.nodes.pauseNode(name);
+      }
+      var block = new BlockShares(cluster.nodes, "Condition/1");
+      for (List<byte[]> shares : List.of(block.readFirstLogCell(), block.readArraySlots())) {
+        assertThat(block.openRecord(shares)).contains(body);
+        for (int omitted = 0; omitted < shares.size(); omitted++) {
+          var threeShares = new ArrayList<>(shares);
+          threeShares.remove(omitted);
+          assertThat(block.openRecord(threeShares)).isEmpty();
+        }
+      }
+    } finally {
+      cluster.restoreNodes();
+    }
+  }
+
+  @Test
   @Order(2)
   void overwritingKeepsDiskUseBoundedAndRecordsIntact() {
     // Each node receives more than its capacity, and never comes near to using it.
     int passCount = 50;
     for (int pass = 0; pass < passCount; pass++) {
-      cluster.storeRecords(generateVersion(pass));
+      cluster.storeRecords(generateVersion(pass, RECORD_COUNT));
       long bytesPerNode = disks.listFiles().stream().mapToLong(File::length).sum() / 12;
       assertThat(bytesPerNode)
           .as("bytes for each node after pass %d", pass)
           .isLessThan((ProviderDisks.CAPACITY_MIB << 20) / 2);
     }
-    cluster.assertRecords(generateVersion(passCount - 1));
+    cluster.assertRecords(generateVersion(passCount - 1, RECORD_COUNT));
+    if (TestCluster.IS_OBLIVIOUS) {
+      assertThat(ProviderDisks.computeWrittenMibPerNode(cluster))
+          .isGreaterThan(2.0 * ProviderDisks.CAPACITY_MIB);
+    }
   }
 
   @Test
@@ -183,7 +226,11 @@ class SharesTest {
 
   /** Returns more bytes than the cache holds. */
   private static Map<String, byte[]> generateVersion(int version) {
-    return TestCluster.generateRecords("record", RECORD_COUNT, BODY_BYTES, version);
+    return generateVersion(version, UNCACHED_RECORD_COUNT);
+  }
+
+  private static Map<String, byte[]> generateVersion(int version, int recordCount) {
+    return TestCluster.generateRecords("record", recordCount, BODY_BYTES, version);
   }
 
   private static void copyTree(Path source, Path target) throws IOException {

@@ -64,7 +64,8 @@ final class StoredDataFixture {
     return TestCluster.createOptions()
         .setNodesPerProvider(null)
         .setProviderCapacityMib(PROVIDER_CAPACITY_MIB)
-        .overrideSettings(Json.MAPPER.convertValue(SETTINGS, SettingsOverrides.class));
+        .overrideSettings(Json.MAPPER.convertValue(SETTINGS, SettingsOverrides.class))
+        .overrideSettings(new SettingsOverrides(Map.of("engine", "paged")));
   }
 
   /** Returns the live records: small, empty and multi-page ones. */
