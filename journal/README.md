@@ -146,6 +146,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Bugs that the fault suites found](bugs-found.md)
 - [Fault tests of the oblivious engine on real clusters](engine-fault-tests.md)
 - [Independent readings of the oblivious engine](reviews-of-the-oblivious-engine.md)
+- [Independent tests of the oblivious engine](testers-of-the-oblivious-engine.md)
 - [The acceptance tests on the oblivious engine](acceptance-on-oblivious-engine.md)
 - [Faults that never end, in the simulation](lasting-faults.md)
 - [Checking that the shard thread's work is bounded](bounded-work-check.md)
