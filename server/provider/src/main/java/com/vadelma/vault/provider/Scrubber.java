@@ -85,6 +85,10 @@ final class Scrubber {
         isHeaderPass = false;
         return;
       }
+      // A miss would start read-ahead, whose window of up to 8 MiB delays the reads of rounds.
+      chunk.segment.file.prefetch(
+          chunk.offset,
+          isHeaderPass ? chunk.getSharePosition(0) - chunk.offset : chunk.getLength());
       boolean isHeaderIntact = checkHeader(chunk);
       if (isHeaderPass && isHeaderIntact) {
         budgetBytes -= HEADER_COST_BYTES;
