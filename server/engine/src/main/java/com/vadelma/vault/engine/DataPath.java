@@ -71,7 +71,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     log =
         new WriteAheadLog(
             context, barrier, proposer, storage, jobs, cache, records.getWaitingWrites());
-    var reader = new StepReader(context, storage.getArrays(), permutations, damage);
+    var reader = new StepReader(context, storage, permutations, damage);
     rounds = new Rounds(context, proposer, cache, records.getMissedBlocks(), reader, log, jobs);
     clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
     refill = new Refill(context, storage.getArrays(), permutations, damage, reader);

@@ -8,6 +8,7 @@ import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.CacheMemory;
 import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.storage.ReadThread;
 import com.vadelma.vault.storage.StorageMetrics;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
@@ -38,4 +39,39 @@ public record EngineEnvironment(
     ShardMetrics metrics,
     StorageMetrics storageMetrics,
     Executor backgroundExecutor,
-    Executor snapshotExecutor) {}
+    Executor snapshotExecutor,
+    ReadThread readThread) {
+  /** Creates an environment that reads rounds on the shard's own thread. */
+  public EngineEnvironment(
+      int shard,
+      IntSupplier shardCount,
+      ShardSettings settings,
+      Scheduler scheduler,
+      SecureRandom random,
+      Supplier<Keyring> keyring,
+      Supplier<Membership> membership,
+      StorageTransport transport,
+      JobRunner jobRunner,
+      CacheMemory cacheMemory,
+      ShardMetrics metrics,
+      StorageMetrics storageMetrics,
+      Executor backgroundExecutor,
+      Executor snapshotExecutor) {
+    this(
+        shard,
+        shardCount,
+        settings,
+        scheduler,
+        random,
+        keyring,
+        membership,
+        transport,
+        jobRunner,
+        cacheMemory,
+        metrics,
+        storageMetrics,
+        backgroundExecutor,
+        snapshotExecutor,
+        new ReadThread(scheduler, transport));
+  }
+}

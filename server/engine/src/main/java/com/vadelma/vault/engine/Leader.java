@@ -124,6 +124,7 @@ final class Leader implements RecordImporter {
                 environment.membership(),
                 environment.transport(),
                 environment.storageMetrics()),
+            environment.readThread(),
             new StorageHost(),
             new LeaderBackupHost(context, proposer, tail, term, environment.snapshotExecutor()));
     backup = storage.getBackup();

@@ -12,13 +12,15 @@ import com.vadelma.vault.migration.converter.PagedExtentDeleter;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.protocol.TrafficClass;
+import com.vadelma.vault.storage.ReadThread;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Creates replicas of the oblivious engine. Each shard's event loop owns its sockets, so a round
- * changes no thread. All shards share the threads that run jobs.
+ * Creates replicas of the oblivious engine. Each shard has two event loops, which own their
+ * sockets: one reads the slots of rounds, and the other does the rest. All shards share the threads
+ * that run jobs.
  */
 final class ObliviousReplicaFactory implements ReplicaFactory {
   /** One for each provider, whose jobs run beside the others'. */
@@ -62,6 +64,10 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
 
   @Override
   public Replica createReplica(int shard, Resources resources) {
+    EventLoop readLoop = resources.addSocketLoop("reads" + shard);
+    Scheduler readScheduler = new EventLoopScheduler(readLoop);
+    var readThread =
+        new ReadThread(readScheduler, openTransport(readLoop, readScheduler, resources));
     EventLoop loop = resources.addSocketLoop("shard" + shard);
     Scheduler scheduler = services.taskMetrics().timeTasks(new EventLoopScheduler(loop));
     LocalJobRunner localRunner = jobs.threads().createRunner(shard, documents.getKeyring());
@@ -93,7 +99,8 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
             services.metrics(),
             services.metrics(),
             largeRecordThread,
-            snapshotThread);
+            snapshotThread,
+            readThread);
     var replica =
         new ObliviousShard(environment, frontEnd.getSplitTransport().createEnvironment(shard));
     PagedExtentDeleter.startDeleter(environment, replica);

@@ -11,6 +11,7 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.storage.arrays.ArrayStore;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import com.vadelma.vault.storage.arrays.ExtentKeys;
+import com.vadelma.vault.storage.arrays.RoundReader;
 import com.vadelma.vault.storage.arrays.StripedArrayStore;
 import com.vadelma.vault.storage.backup.BackupHost;
 import com.vadelma.vault.storage.backup.BackupWriter;
@@ -63,6 +64,7 @@ public final class ShardStorage {
   private final ArrayStore arrays;
   private final ProviderHealth health;
   private final NodeProber prober;
+  private final RoundReader roundReader;
   private final ProviderContacts contacts;
   private final @Nullable BackupWriter backup;
   private final Inventory inventory;
@@ -73,7 +75,20 @@ public final class ShardStorage {
     this(environment, host, null);
   }
 
+  /** Creates a storage that reads rounds on the thread of {@code environment}. */
   public ShardStorage(StorageEnvironment environment, Host host, @Nullable BackupHost backupHost) {
+    this(
+        environment,
+        new ReadThread(environment.scheduler(), environment.transport()),
+        host,
+        backupHost);
+  }
+
+  public ShardStorage(
+      StorageEnvironment environment,
+      ReadThread readThread,
+      Host host,
+      @Nullable BackupHost backupHost) {
     this.host = host;
     metrics = environment.metrics();
     table = new NodeTable(environment, new NodeListener());
@@ -81,6 +96,7 @@ public final class ShardStorage {
     arrays = new StripedArrayStore(table, keys);
     health = new ProviderHealth(table);
     prober = new NodeProber(table);
+    roundReader = new RoundReader(table, prober, readThread);
     contacts = new ProviderContacts(table, host::onProviderReplied);
     backup =
         backupHost == null
@@ -108,6 +124,7 @@ public final class ShardStorage {
   /** Sends no further request, and runs no further callback. */
   public void stop() {
     table.stop();
+    roundReader.stop();
   }
 
   private void runTick() {
@@ -117,6 +134,7 @@ public final class ShardStorage {
       inventory.settleLogs();
       health.invalidateSummaries();
       keys.forgetRetiredKeys();
+      roundReader.forgetRetiredKeys();
     }
     // Placement avoids a node once its verification is overdue, which no event reports.
     if (table.getNodes().stream().anyMatch(node -> node.isReachable() && !node.isVerified())) {
@@ -139,6 +157,10 @@ public final class ShardStorage {
 
   public ArrayStore getArrays() {
     return arrays;
+  }
+
+  public RoundReader getRoundReader() {
+    return roundReader;
   }
 
   /** Returns whether enough nodes were listed to rule out an empty or outdated directory. */

@@ -22,4 +22,17 @@ public record StorageEnvironment(
     Supplier<Keyring> keyring,
     Supplier<Membership> membership,
     StorageTransport transport,
-    StorageMetrics metrics) {}
+    StorageMetrics metrics) {
+  /** Returns this environment for {@code thread}, which must not use {@link #random}. */
+  public StorageEnvironment moveToThread(ReadThread thread) {
+    return new StorageEnvironment(
+        shard,
+        shardCount,
+        thread.scheduler(),
+        random,
+        keyring,
+        membership,
+        thread.transport(),
+        metrics);
+  }
+}

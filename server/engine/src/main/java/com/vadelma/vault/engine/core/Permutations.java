@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The permutations of the arrays that rounds read, created at their first use. */
 public final class Permutations {
@@ -20,12 +21,18 @@ public final class Permutations {
   }
 
   /**
-   * Returns the slot of each of {@code ranks} in the array with the same index. The arrays must be
-   * those of jobs: the pads of a log extent share one name.
+   * Returns a function, for any thread, that computes the slot of each of {@code ranks} in the
+   * array with the same index. The arrays must be those of jobs: the pads of a log extent share one
+   * name. Neither list may change afterwards.
    */
-  public SlotList listSlots(List<StoredArray> arrays, IntList ranks) {
+  public Supplier<SlotList> prepareSlots(List<StoredArray> arrays, IntList ranks) {
     var permutations = new Permutation[arrays.size()];
     Arrays.setAll(permutations, index -> getPermutation(arrays.get(index)));
+    return () -> computeSlots(arrays, permutations, ranks);
+  }
+
+  private static SlotList computeSlots(
+      List<StoredArray> arrays, Permutation[] permutations, IntList ranks) {
     int[] positions = ranks.toIntArray();
     Permutation.convertRanksToPositions(permutations, positions);
     var slots = new SlotList(positions.length);

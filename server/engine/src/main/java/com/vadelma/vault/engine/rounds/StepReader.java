@@ -11,12 +11,15 @@ import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Permutations;
 import com.vadelma.vault.engine.damage.DamageTracker;
-import com.vadelma.vault.storage.arrays.ArrayStore;
+import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
+import com.vadelma.vault.storage.arrays.ArrayStore.ValueSink;
 import com.vadelma.vault.storage.arrays.SlotList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class StepReader {
   private final LeaderContext context;
   private final ShardDirectory directory;
-  private final ArrayStore arrays;
+  private final ShardStorage storage;
   private final Permutations permutations;
   private final DamageTracker damage;
   private final PadExpander expander = new PadExpander();
@@ -49,9 +52,12 @@ public final class StepReader {
   }
 
   public StepReader(
-      LeaderContext context, ArrayStore arrays, Permutations permutations, DamageTracker damage) {
+      LeaderContext context,
+      ShardStorage storage,
+      Permutations permutations,
+      DamageTracker damage) {
     this.context = context;
-    this.arrays = arrays;
+    this.storage = storage;
     this.permutations = permutations;
     this.damage = damage;
     directory = context.directory;
@@ -71,6 +77,20 @@ public final class StepReader {
       }
     }
     read.start(priority);
+  }
+
+  /** A refill stays off the read thread, where it would delay rounds. */
+  private void readSlots(
+      int provider,
+      Supplier<SlotList> slots,
+      Priority priority,
+      ValueSink sink,
+      Consumer<int[]> onComplete) {
+    if (priority == Priority.INTERACTIVE) {
+      storage.getRoundReader().readSlots(provider, slots, sink, onComplete);
+    } else {
+      storage.getArrays().readSlots(provider, slots.get(), priority, sink, onComplete);
+    }
   }
 
   private final class Read {
@@ -112,11 +132,11 @@ public final class StepReader {
       for (int index = 0; index < providers.size(); index++) {
         int provider = index;
         ProviderSlots slots = providers.get(provider);
-        SlotList slotList = permutations.listSlots(slots.arrays, slots.ranks);
+        Supplier<SlotList> slotList = permutations.prepareSlots(slots.arrays, slots.ranks);
         new RepeatedRead(
                 context,
                 damage,
-                (sink, callback) -> arrays.readSlots(provider, slotList, priority, sink, callback),
+                (sink, callback) -> readSlots(provider, slotList, priority, sink, callback),
                 slots,
                 this::onProviderComplete)
             .start();

@@ -145,6 +145,14 @@ public final class NodeProber {
     }
   }
 
+  /** Probes the node, unless it has left the cluster or an earlier probe is unanswered. */
+  public void probeNode(int nodeId) {
+    StorageNode node = table.findNode(nodeId);
+    if (node != null) {
+      probeNodeOnce(node);
+    }
+  }
+
   private void probeNodeOnce(StorageNode node) {
     ProbeState state = getState(node);
     if (!state.isProbing) {

@@ -56,6 +56,9 @@ public final class NodeTable {
 
     /** The membership, or a node's reachability, verification, space or writability has changed. */
     void onHealthChanged();
+
+    /** A response has changed the node's reachability, incarnation or space. */
+    default void onNodeChanged(StorageNode node) {}
   }
 
   private final StorageEnvironment environment;
@@ -145,6 +148,21 @@ public final class NodeTable {
     }
   }
 
+  /** Returns the argument of {@link #applyListings} for the table of another thread. */
+  public List<StorageNode.Listing> getListings(int provider) {
+    return getNodes(provider).stream().map(StorageNode::getListing).toList();
+  }
+
+  public void applyListings(List<StorageNode.Listing> listings) {
+    for (StorageNode.Listing listing : listings) {
+      StorageNode node = findNode(listing.nodeId());
+      if (node != null) {
+        node.isVerified = listing.isVerified();
+        node.setLackedArrays(listing.lackedCounters());
+      }
+    }
+  }
+
   public void refreshMembership() {
     Membership current = environment.membership().get();
     if (!current.equals(membership)) {
@@ -171,6 +189,13 @@ public final class NodeTable {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       var eligible = Set.copyOf(PeerGroup.listEligibleNodes(membership.listActiveNodes(provider)));
       getNodes(provider).forEach(node -> node.isEligible = eligible.contains(node.member));
+    }
+  }
+
+  private void reportNodeChange(StorageNode node) {
+    if (listener != null) {
+      listener.onNodeChanged(node);
+      listener.onHealthChanged();
     }
   }
 
@@ -228,7 +253,7 @@ public final class NodeTable {
       listener.onNodeRestarted(node);
     }
     if (hasChanged) {
-      reportHealthChange();
+      reportNodeChange(node);
     }
   }
 
@@ -236,7 +261,7 @@ public final class NodeTable {
     node.lastLossNanos = nanoTime();
     if (node.isReachable) {
       node.isReachable = false;
-      reportHealthChange();
+      reportNodeChange(node);
     }
   }
 

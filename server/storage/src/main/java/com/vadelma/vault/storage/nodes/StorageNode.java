@@ -62,6 +62,9 @@ public final class StorageNode {
   private boolean losesPieces;
   private LongSet lackedCounters = LongSet.of();
 
+  /** The result of the latest listing of a node. {@code lackedCounters} never changes. */
+  public record Listing(int nodeId, boolean isVerified, LongSet lackedCounters) {}
+
   StorageNode(StorageMember member, boolean isVerified, long nowNanos) {
     this.member = member;
     this.isVerified = isVerified;
@@ -137,6 +140,10 @@ public final class StorageNode {
 
   public void setLackedArrays(LongSet counters) {
     lackedCounters = counters;
+  }
+
+  Listing getListing() {
+    return new Listing(getId(), isVerified, lackedCounters);
   }
 
   /** Returns whether the node may take new extents. */

@@ -1,0 +1,11 @@
+package com.vadelma.vault.storage;
+
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.protocol.StorageTransport;
+
+/**
+ * The thread that reads the slots of a shard's rounds.
+ *
+ * @param transport should call back on that thread, which then needs no hand-over
+ */
+public record ReadThread(Scheduler scheduler, StorageTransport transport) {}
