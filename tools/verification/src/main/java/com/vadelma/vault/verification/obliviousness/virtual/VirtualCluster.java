@@ -1,5 +1,7 @@
 package com.vadelma.vault.verification.obliviousness.virtual;
 
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.storage.ReadThread;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.consensus.ReplicatedLog;
@@ -146,7 +148,8 @@ final class VirtualCluster {
             ShardMetrics.NONE,
             StorageMetrics.NONE,
             scheduler,
-            scheduler);
+            scheduler,
+            new ReadThread(new InlineScheduler(), this::sendLeaderRequest));
     shard = new ObliviousShard(environment);
     shard.startLeading(new FixedLatencyLog(), ++term);
   }
@@ -165,6 +168,24 @@ final class VirtualCluster {
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
     observers.forEach(observer -> observer.onRequest(node, request, false));
     leaderTransport.send(node, request, timeoutNanos, callback);
+  }
+
+  /** Sends a round's gets while its log entry is applied, so that observers can attribute them. */
+  private final class InlineScheduler implements Scheduler {
+    @Override
+    public long nanoTime() {
+      return scheduler.nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      scheduler.schedule(delayNanos, task);
+    }
   }
 
   /** Reports each job's start, and gives it a fixed duration in that mode. */
