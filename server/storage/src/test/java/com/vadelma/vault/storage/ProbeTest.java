@@ -28,6 +28,17 @@ class ProbeTest {
   }
 
   @Test
+  void usualLatencyAboveTheMinimumDelayCausesNoHedge() {
+    for (int count = 0; count < 40; count++) {
+      fixture.requests.clear();
+      long endNanos = fixture.scheduler.nanoTime() + 8_000_000;
+      fixture.listNodes(0).forEach(node -> node.pauseUntil(endNanos));
+      measureBarrier();
+    }
+    assertThat(fixture.listRequests(Request.Probe.class)).hasSize(4);
+  }
+
+  @Test
   void replyCarriesTheTicketFromWhenItsRequestWasSent() {
     fixture.ticket = 1;
     fixture.storage.probeProviders();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.TrafficClass;
+import com.vadelma.vault.storage.nodes.HedgeDelay;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.StorageNode;
 import java.util.ArrayList;

@@ -10,6 +10,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.storage.StorageMetrics;
+import com.vadelma.vault.storage.nodes.HedgeDelay;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ final class StoreContext {
     metrics = table.getEnvironment().metrics();
     opener = new SlotOpener(metrics);
     Arrays.setAll(
-        hedgeDelays, index -> new HedgeDelay(TRAFFIC_CLASSES[index % TRAFFIC_CLASSES.length]));
+        hedgeDelays, index -> HedgeDelay.forGets(TRAFFIC_CLASSES[index % TRAFFIC_CLASSES.length]));
   }
 
   HedgeDelay getHedgeDelay(int provider, TrafficClass trafficClass) {

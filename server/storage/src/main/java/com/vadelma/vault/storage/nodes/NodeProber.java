@@ -7,6 +7,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -24,7 +25,6 @@ public final class NodeProber {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProber.class);
 
   private static final Request PROBE = new Request.Probe();
-  private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(5);
   private static final int FIRST_HEDGE_NODE_COUNT = 2;
 
   /** The delay after the first hedge, after which all nodes of the provider are probed. */
@@ -48,6 +48,7 @@ public final class NodeProber {
   /** By provider, the latest call of {@link #probeProviders} that one of its nodes has answered. */
   private final long[] answeredSequences = new long[Membership.PROVIDER_COUNT];
 
+  private final HedgeDelay[] hedgeDelays = new HedgeDelay[Membership.PROVIDER_COUNT];
   private long lastSequence;
   private int nextIdleIndex;
 
@@ -62,15 +63,19 @@ public final class NodeProber {
 
   public NodeProber(NodeTable table) {
     this.table = table;
+    Arrays.setAll(hedgeDelays, _ -> HedgeDelay.forProbes());
   }
 
   /** Probes one responsive node of each provider, and more nodes if that one is late. */
   public void probeProviders() {
     long sequence = ++lastSequence;
+    // The barrier waits for the slowest provider, so all share its delay.
+    long hedgeDelayNanos = 0;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       probeResponsiveNodes(provider, 0, 1, sequence);
+      hedgeDelayNanos = Math.max(hedgeDelayNanos, hedgeDelays[provider].getNanos());
     }
-    table.schedule(HEDGE_DELAY_NANOS, () -> hedgeProbes(sequence));
+    table.schedule(hedgeDelayNanos, () -> hedgeProbes(sequence));
   }
 
   private void hedgeProbes(long sequence) {
@@ -101,7 +106,16 @@ public final class NodeProber {
     for (int index = 0; index < nodes.size() && responsiveCount < ringOffset + count; index++) {
       StorageNode node = nodes.get((table.getEnvironment().shard() + index) % nodes.size());
       if (node.isInUse() && !node.isStalled(nowNanos) && responsiveCount++ >= ringOffset) {
-        table.sendRequest(node, PROBE, 0, response -> recordAnswer(provider, sequence, response));
+        table.sendRequest(
+            node,
+            PROBE,
+            0,
+            response -> {
+              recordAnswer(provider, sequence, response);
+              if (response instanceof Response.Reply) {
+                hedgeDelays[provider].recordLatency(table.nanoTime() - nowNanos);
+              }
+            });
       }
     }
     if (responsiveCount == 0 && ringOffset == 0) {

@@ -1,9 +1,8 @@
 package com.vadelma.vault.verification.obliviousness.virtual;
 
-import com.vadelma.vault.common.Scheduler;
-import com.vadelma.vault.storage.ReadThread;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
@@ -24,6 +23,7 @@ import com.vadelma.vault.shard.api.CacheMemory;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.storage.ReadThread;
 import com.vadelma.vault.storage.StorageEnvironment;
 import com.vadelma.vault.storage.StorageMetrics;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;

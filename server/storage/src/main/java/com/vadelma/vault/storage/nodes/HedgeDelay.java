@@ -1,14 +1,14 @@
-package com.vadelma.vault.storage.arrays;
+package com.vadelma.vault.storage.nodes;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.protocol.TrafficClass;
 
 /**
- * The time after which a get to one provider is late: three times the median latency, within fixed
- * bounds. A mean would follow the pauses that the hedges are for.
+ * The time after which a request to one provider is late: three times the median latency, within
+ * fixed bounds. A mean would follow the pauses that the hedges are for.
  */
-final class HedgeDelay {
+public final class HedgeDelay {
   private static final int LATENCY_MULTIPLE = 3;
 
   /** The median moves by this fraction towards each sample, once it has as many samples. */
@@ -19,15 +19,24 @@ final class HedgeDelay {
   private double medianNanos;
   private int sampleCount = 1;
 
-  HedgeDelay(TrafficClass trafficClass) {
-    // Nobody waits for a bulk get, so it outlasts a pause of 200 ms rather than read five times.
-    boolean isInteractive = trafficClass == TrafficClass.INTERACTIVE;
-    minNanos = MILLISECONDS.toNanos(isInteractive ? 3 : 300);
-    maxNanos = MILLISECONDS.toNanos(isInteractive ? 200 : 2000);
-    medianNanos = (double) minNanos;
+  private HedgeDelay(long minMillis, long maxMillis, double initialMedianMillis) {
+    minNanos = MILLISECONDS.toNanos(minMillis);
+    maxNanos = MILLISECONDS.toNanos(maxMillis);
+    medianNanos = initialMedianMillis * 1e6;
   }
 
-  void recordLatency(long latencyNanos) {
+  public static HedgeDelay forGets(TrafficClass trafficClass) {
+    // Nobody waits for a bulk get, so it outlasts a pause of 200 ms rather than read five times.
+    return trafficClass == TrafficClass.INTERACTIVE
+        ? new HedgeDelay(3, 200, 3)
+        : new HedgeDelay(300, 2000, 300);
+  }
+
+  static HedgeDelay forProbes() {
+    return new HedgeDelay(5, 100, 5.0 / LATENCY_MULTIPLE);
+  }
+
+  public void recordLatency(long latencyNanos) {
     sampleCount = Math.min(sampleCount + 1, SMOOTHING);
     double factor = 1 + 1.0 / sampleCount;
     medianNanos =
@@ -37,7 +46,7 @@ final class HedgeDelay {
             (double) maxNanos / LATENCY_MULTIPLE);
   }
 
-  long getNanos() {
+  public long getNanos() {
     return (long) (medianNanos * LATENCY_MULTIPLE);
   }
 }
