@@ -14,7 +14,6 @@ import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.engine.failover.CopyMark;
 import com.vadelma.vault.engine.failover.LayoutCheckingRunner;
 import com.vadelma.vault.engine.failover.Refill;
-import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.engine.jobs.JobScheduler;
 import com.vadelma.vault.engine.log.WriteAheadLog;
 import com.vadelma.vault.engine.records.RecordService;
@@ -56,7 +55,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
       Barrier barrier,
       Proposer proposer,
       ShardStorage storage,
-      JobRunner jobRunner,
+      EngineEnvironment environment,
       CacheReplicator replicator,
       RecordService records) {
     this.context = context;
@@ -66,15 +65,15 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     permutations = new Permutations(context);
     damage = new DamageTracker(context, proposer, storage.getArrays(), cache);
     lostArrays = new LostArrayMonitor(context, storage, damage);
-    var checkingRunner = new LayoutCheckingRunner(context, storage, jobRunner);
+    var checkingRunner = new LayoutCheckingRunner(context, storage, environment.jobRunner());
     jobs = new JobScheduler(context, proposer, storage, checkingRunner, damage, this);
     log =
         new WriteAheadLog(
             context, barrier, proposer, storage, jobs, cache, records.getWaitingWrites());
-    var reader = new StepReader(context, storage, permutations, damage);
+    var reader = new StepReader(context, storage::getRoundReader, permutations, damage);
     rounds = new Rounds(context, proposer, cache, records.getMissedBlocks(), reader, log, jobs);
     clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
-    refill = new Refill(context, storage.getArrays(), permutations, damage, reader);
+    refill = new Refill(context, storage, environment.refillThreads(), permutations, damage);
     refreshes = new RefreshScheduler(context, proposer, storage, log, clock::isInUse);
     monitor = new EngineMonitor(context, cache, rounds, refill);
   }

@@ -11,6 +11,7 @@ import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.storage.ReadThread;
 import com.vadelma.vault.storage.StorageMetrics;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
  * @param transport should call back on the shard's thread, which then needs no hand-over
  * @param backgroundExecutor encrypts and decrypts large records
  * @param snapshotExecutor serializes the directory for full backups
+ * @param refillThreads should not include {@code readThread}, where a refill would delay rounds
  */
 public record EngineEnvironment(
     int shard,
@@ -40,8 +42,9 @@ public record EngineEnvironment(
     StorageMetrics storageMetrics,
     Executor backgroundExecutor,
     Executor snapshotExecutor,
-    ReadThread readThread) {
-  /** Creates an environment that reads rounds on the shard's own thread. */
+    ReadThread readThread,
+    List<ReadThread> refillThreads) {
+  /** Creates an environment that reads rounds and refills on the shard's own thread. */
   public EngineEnvironment(
       int shard,
       IntSupplier shardCount,
@@ -72,6 +75,7 @@ public record EngineEnvironment(
         storageMetrics,
         backgroundExecutor,
         snapshotExecutor,
-        new ReadThread(scheduler, transport));
+        new ReadThread(scheduler, transport),
+        List.of(new ReadThread(scheduler, transport)));
   }
 }

@@ -322,9 +322,7 @@ final class Leader implements RecordImporter {
     phase = Phase.CREATING;
     backup.start();
     resizeCache();
-    dataPath =
-        new DataPath(
-            context, barrier, proposer, storage, environment.jobRunner(), replicator, records);
+    dataPath = new DataPath(context, barrier, proposer, storage, environment, replicator, records);
     dataPath.start();
   }
 

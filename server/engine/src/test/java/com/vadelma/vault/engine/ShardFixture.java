@@ -20,6 +20,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.storage.ReadThread;
 import com.vadelma.vault.storage.StorageEnvironment;
 import com.vadelma.vault.storage.StorageMetrics;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
@@ -43,6 +44,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** One shard in virtual time, with providers in memory and a Raft log of fixed latency. */
 final class ShardFixture {
@@ -58,6 +60,9 @@ final class ShardFixture {
 
   /** The body of each record's last acknowledged store. */
   final Map<Integer, byte[]> expectedBodies = new HashMap<>();
+
+  /** By refill thread. */
+  final int[] refillRequestCounts = new int[4];
 
   Keyring keyring;
   Membership membership;
@@ -117,10 +122,23 @@ final class ShardFixture {
             },
             StorageMetrics.NONE,
             scheduler,
-            scheduler);
+            scheduler,
+            new ReadThread(scheduler, providers),
+            IntStream.range(0, refillRequestCounts.length)
+                .mapToObj(this::createRefillThread)
+                .toList());
     shard = new ObliviousShard(environment);
     startLeading();
     runUntil(() -> shard.getDirectory().isCreated());
+  }
+
+  private ReadThread createRefillThread(int index) {
+    return new ReadThread(
+        scheduler,
+        (node, request, timeoutNanos, callback) -> {
+          refillRequestCounts[index]++;
+          providers.send(node, request, timeoutNanos, callback);
+        });
   }
 
   private static SecureRandom createRandom(long seed) {

@@ -11,6 +11,7 @@ import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.storage.memory.MemoryNode;
 import com.vadelma.vault.storage.memory.MemoryProviders;
 import java.time.Duration;
+import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,25 @@ class TakeoverTest {
 
     assertThat(fixture.execute(createStore(1000, new byte[100])))
         .isInstanceOf(Outcome.Stored.class);
+  }
+
+  @Test
+  void refillSendsAllItsGetsFromTheRefillThreads() {
+    fixture.scheduler.advanceTime(Duration.ofSeconds(3));
+    fixture.storeRecords(300, 100, 2);
+    fixture.runUntil(() -> fixture.shard.getDirectory().getJobs().isEmpty());
+    int[] getCount = {0};
+    fixture.providers.setRequestListener(
+        (_, request) ->
+            getCount[0] +=
+                request instanceof Request.Get || request instanceof Request.GetSlots ? 1 : 0);
+
+    fixture.restartFromCheckpoint();
+    fixture.runUntil(() -> fixture.shard.getWarmState().getMark().step() > 0);
+
+    assertThat(Arrays.stream(fixture.refillRequestCounts)).doesNotContain(0);
+    assertThat(Arrays.stream(fixture.refillRequestCounts).sum()).isEqualTo(getCount[0]);
+    fixture.checkAllRecords();
   }
 
   /** Queues all puts on one link, except log batches, which have their own connections. */

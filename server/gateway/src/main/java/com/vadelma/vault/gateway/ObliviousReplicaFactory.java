@@ -15,6 +15,7 @@ import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.storage.ReadThread;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,6 +31,10 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
   private final FrontEnd frontEnd;
   private final ClusterDocuments documents;
   private final JobHosting jobs;
+
+  /** The job threads, since a shard's jobs wait for its refill. */
+  private final List<ReadThread> refillThreads;
+
   private final Scheduler largeRecordThread;
   private final Scheduler snapshotThread;
   private final WarmUpRunner warmUp;
@@ -46,6 +51,10 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
             Resources.getThreadCount("jobs", MAX_DEFAULT_JOB_THREADS),
             resources,
             (loop, scheduler) -> openTransport(loop, scheduler, resources));
+    refillThreads =
+        jobThreads.stream()
+            .map(thread -> new ReadThread(thread.scheduler(), thread.transport()))
+            .toList();
     jobs =
         JobHosting.start(
             jobThreads,
@@ -100,7 +109,8 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
             services.metrics(),
             largeRecordThread,
             snapshotThread,
-            readThread);
+            readThread,
+            refillThreads);
     var replica =
         new ObliviousShard(environment, frontEnd.getSplitTransport().createEnvironment(shard));
     PagedExtentDeleter.startDeleter(environment, replica);

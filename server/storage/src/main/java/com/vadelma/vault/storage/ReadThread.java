@@ -4,7 +4,7 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.StorageTransport;
 
 /**
- * The thread that reads the slots of a shard's rounds.
+ * A thread that reads slots for a shard's leader.
  *
  * @param transport should call back on that thread, which then needs no hand-over
  */

@@ -24,6 +24,7 @@ import com.vadelma.vault.storage.nodes.ProviderHealth;
 import com.vadelma.vault.storage.nodes.StorageNode;
 import com.vadelma.vault.storage.repair.ProviderSpace;
 import com.vadelma.vault.storage.repair.RepairSelector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class ShardStorage {
   private final ProviderHealth health;
   private final NodeProber prober;
   private final RoundReader roundReader;
+  private final List<RoundReader> refillReaders = new ArrayList<>();
   private final ProviderContacts contacts;
   private final @Nullable BackupWriter backup;
   private final Inventory inventory;
@@ -125,6 +127,7 @@ public final class ShardStorage {
   public void stop() {
     table.stop();
     roundReader.stop();
+    closeRefillReaders();
   }
 
   private void runTick() {
@@ -135,6 +138,7 @@ public final class ShardStorage {
       health.invalidateSummaries();
       keys.forgetRetiredKeys();
       roundReader.forgetRetiredKeys();
+      refillReaders.forEach(RoundReader::forgetRetiredKeys);
     }
     // Placement avoids a node once its verification is overdue, which no event reports.
     if (table.getNodes().stream().anyMatch(node -> node.isReachable() && !node.isVerified())) {
@@ -161,6 +165,17 @@ public final class ShardStorage {
 
   public RoundReader getRoundReader() {
     return roundReader;
+  }
+
+  /** Returns a reader on {@code thread}, which works until {@link #closeRefillReaders}. */
+  public RoundReader openRefillReader(ReadThread thread) {
+    refillReaders.add(new RoundReader(table, prober, thread));
+    return refillReaders.getLast();
+  }
+
+  public void closeRefillReaders() {
+    refillReaders.forEach(RoundReader::stop);
+    refillReaders.clear();
   }
 
   /** Returns whether enough nodes were listed to rule out an empty or outdated directory. */

@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.storage.StorageFixture.Read;
+import com.vadelma.vault.storage.arrays.ArrayStore;
 import com.vadelma.vault.storage.arrays.ExtentKeys;
 import com.vadelma.vault.storage.arrays.SlotList;
 import com.vadelma.vault.storage.memory.VirtualScheduler;
@@ -19,7 +20,10 @@ class RoundReaderTest {
 
   private Read startRead(SlotList slots) {
     var read = new Read(slots);
-    fixture.storage.getRoundReader().readSlots(0, () -> slots, read, read);
+    fixture
+        .storage
+        .getRoundReader()
+        .readSlots(0, () -> slots, ArrayStore.Priority.INTERACTIVE, read, read);
     return read;
   }
 

@@ -16,9 +16,11 @@ import com.vadelma.vault.engine.core.Permutations;
 import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.rounds.RepeatedRead;
 import com.vadelma.vault.engine.rounds.StepReader;
-import com.vadelma.vault.storage.arrays.ArrayStore;
+import com.vadelma.vault.storage.ReadThread;
+import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
 import com.vadelma.vault.storage.arrays.ArrayStore.ValueSink;
+import com.vadelma.vault.storage.arrays.RoundReader;
 import com.vadelma.vault.storage.arrays.SlotList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,36 +38,43 @@ import org.slf4j.LoggerFactory;
  * Restores the pinned blocks that a new leader's cache lacks, newest first. After the cache's mark,
  * it reads every slot of every round in the window and each retained log extent whole, so providers
  * see only what they have seen before. Requests go on meanwhile, and only jobs wait.
+ *
+ * <p>A full shard has 3.5 million such slots, which took the shard thread 21 s. So other threads
+ * request and authenticate them.
  */
 public final class Refill {
   private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
   private static final int CHUNK_STEPS = 4096;
 
-  /** Of chunks, and of log extents. Two keep the link busy while one is being opened. */
+  /** Of chunks, and of log extents. Each holds about 20 MB until it is complete. */
   private static final int CONCURRENT_READS = 2;
 
   private final LeaderContext context;
-  private final ArrayStore arrays;
+  private final ShardStorage storage;
+  private final List<ReadThread> threads;
   private final Permutations permutations;
   private final DamageTracker damage;
   private final StepReader reader;
+  private final List<RoundReader> threadReaders = new ArrayList<>();
   private final PadExpander expander = new PadExpander();
   private final ArrayDeque<TakenRound> rounds = new ArrayDeque<>();
   private final ArrayDeque<RetainedLog> logs = new ArrayDeque<>();
   private int runningCount = 2 * CONCURRENT_READS;
   private long startNanos;
+  private int readCount;
 
   public Refill(
       LeaderContext context,
-      ArrayStore arrays,
+      ShardStorage storage,
+      List<ReadThread> threads,
       Permutations permutations,
-      DamageTracker damage,
-      StepReader reader) {
+      DamageTracker damage) {
     this.context = context;
-    this.arrays = arrays;
+    this.storage = storage;
+    this.threads = threads;
     this.permutations = permutations;
     this.damage = damage;
-    this.reader = reader;
+    reader = new StepReader(context, this::selectReader, permutations, damage);
   }
 
   /** Must precede this leader's first round and batch. */
@@ -94,8 +103,20 @@ public final class Refill {
     return runningCount == 0;
   }
 
+  /** Rotates the providers over the threads, since the closing provider has the most slots. */
+  private RoundReader selectReader() {
+    int index = (readCount + readCount / Membership.PROVIDER_COUNT) % threads.size();
+    readCount++;
+    while (threadReaders.size() <= index) {
+      threadReaders.add(storage.openRefillReader(threads.get(threadReaders.size())));
+    }
+    return threadReaders.get(index);
+  }
+
   private void finishRead() {
     if (--runningCount == 0) {
+      storage.closeRefillReaders();
+      threadReaders.clear();
       LOG.info(
           "shard {}: the refill took {} ms",
           context.shard,
@@ -147,7 +168,7 @@ public final class Refill {
               provider,
               SHARE_BYTES,
               (sink, callback) ->
-                  arrays.readLogBatches(extent, log.batchCellCounts(), sink, callback));
+                  selectReader().readLogBatches(extent, log.batchCellCounts(), sink, callback));
         } else {
           readPads(extent.getPadArray(provider));
         }
@@ -156,15 +177,25 @@ public final class Refill {
 
     private void readPads(StoredArray pads) {
       Permutation permutation = permutations.createPermutation(pads);
-      var slots = new SlotList(pads.slotCount());
-      for (int cell = 0; cell < pads.slotCount(); cell++) {
-        slots.addSlot(pads, permutation.getPosition(cell));
-      }
       readShares(
           pads.provider(),
           pads.valueBytes(),
           (sink, callback) ->
-              arrays.readSlots(pads.provider(), slots, Priority.BULK, sink, callback));
+              selectReader()
+                  .readSlots(
+                      pads.provider(),
+                      () -> listCells(pads, permutation),
+                      Priority.BULK,
+                      sink,
+                      callback));
+    }
+
+    private static SlotList listCells(StoredArray pads, Permutation permutation) {
+      var slots = new SlotList(pads.slotCount());
+      for (int position : permutation.computePositions()) {
+        slots.addSlot(pads, position);
+      }
+      return slots;
     }
 
     private void readShares(

@@ -11,14 +11,12 @@ import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Permutations;
 import com.vadelma.vault.engine.damage.DamageTracker;
-import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
-import com.vadelma.vault.storage.arrays.ArrayStore.ValueSink;
+import com.vadelma.vault.storage.arrays.RoundReader;
 import com.vadelma.vault.storage.arrays.SlotList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class StepReader {
   private final LeaderContext context;
   private final ShardDirectory directory;
-  private final ShardStorage storage;
+  private final Supplier<RoundReader> readers;
   private final Permutations permutations;
   private final DamageTracker damage;
   private final PadExpander expander = new PadExpander();
@@ -51,13 +49,14 @@ public final class StepReader {
     }
   }
 
+  /** {@code readers} selects the reader of each attempt at each provider. */
   public StepReader(
       LeaderContext context,
-      ShardStorage storage,
+      Supplier<RoundReader> readers,
       Permutations permutations,
       DamageTracker damage) {
     this.context = context;
-    this.storage = storage;
+    this.readers = readers;
     this.permutations = permutations;
     this.damage = damage;
     directory = context.directory;
@@ -77,20 +76,6 @@ public final class StepReader {
       }
     }
     read.start(priority);
-  }
-
-  /** A refill stays off the read thread, where it would delay rounds. */
-  private void readSlots(
-      int provider,
-      Supplier<SlotList> slots,
-      Priority priority,
-      ValueSink sink,
-      Consumer<int[]> onComplete) {
-    if (priority == Priority.INTERACTIVE) {
-      storage.getRoundReader().readSlots(provider, slots, sink, onComplete);
-    } else {
-      storage.getArrays().readSlots(provider, slots.get(), priority, sink, onComplete);
-    }
   }
 
   private final class Read {
@@ -136,7 +121,8 @@ public final class StepReader {
         new RepeatedRead(
                 context,
                 damage,
-                (sink, callback) -> readSlots(provider, slotList, priority, sink, callback),
+                (sink, callback) ->
+                    readers.get().readSlots(provider, slotList, priority, sink, callback),
                 slots,
                 this::onProviderComplete)
             .start();

@@ -1,5 +1,6 @@
 package com.vadelma.vault.storage.arrays;
 
+import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -16,9 +17,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Reads the slots of rounds on a {@link ReadThread}, since positions, gets, TLS and authentication
- * are half of a leader's serial work; see journal/read-thread.md. Only the leader's thread may call
- * it, and that thread runs all callbacks.
+ * Reads the slots of rounds, or of a refill, on a {@link ReadThread}, since positions, gets, TLS
+ * and authentication are half of a leader's serial work; see journal/read-thread.md. Only the
+ * leader's thread may call it, and that thread runs all callbacks.
  *
  * <p>The read thread has its own {@link NodeTable}. Each read passes it the results of the leader's
  * listings. When it sees a node fail, return or restart, the leader probes that node. Its replies
@@ -43,39 +44,68 @@ public final class RoundReader {
   }
 
   /**
-   * Like {@link ArrayStore#readSlots} with {@link Priority#INTERACTIVE}, but {@code sink} receives
-   * all values in the task that runs {@code onComplete}.
+   * Like {@link ArrayStore#readSlots}, but {@code sink} receives all values in the task that runs
+   * {@code onComplete}.
    *
    * @param slots runs on the read thread
    */
   public void readSlots(
-      int provider, Supplier<SlotList> slots, ValueSink sink, Consumer<int[]> onComplete) {
+      int provider,
+      Supplier<SlotList> slots,
+      Priority priority,
+      ValueSink sink,
+      Consumer<int[]> onComplete) {
+    startRead(provider, () -> readSlotList(provider, slots.get(), priority, sink, onComplete));
+  }
+
+  /** The same for {@link ArrayStore#readLogBatches}. */
+  public void readLogBatches(
+      LogExtent extent, int[] batchCellCounts, ValueSink sink, Consumer<int[]> onComplete) {
+    startRead(
+        extent.closingProvider(),
+        () -> {
+          byte[] values = new byte[Arrays.stream(batchCellCounts).sum() * VALUE_STRIDE];
+          arrays.readLogBatches(
+              extent,
+              batchCellCounts,
+              (cell, buffer, offset) ->
+                  System.arraycopy(buffer, offset, values, cell * VALUE_STRIDE, VALUE_STRIDE),
+              badCells -> completeRead(values, badCells, sink, onComplete));
+        });
+  }
+
+  private void startRead(int provider, Runnable read) {
     List<StorageNode.Listing> listings = leaderTable.getListings(provider);
     executeOn(
         table,
         () -> {
           table.refreshMembership();
           table.applyListings(listings);
-          startRead(provider, slots.get(), sink, onComplete);
+          read.run();
         });
   }
 
-  private void startRead(int provider, SlotList slots, ValueSink sink, Consumer<int[]> onComplete) {
+  private void readSlotList(
+      int provider, SlotList slots, Priority priority, ValueSink sink, Consumer<int[]> onComplete) {
     byte[] values = new byte[slots.size() * VALUE_STRIDE];
     arrays.readSlots(
         provider,
         slots,
-        Priority.INTERACTIVE,
+        priority,
         (index, buffer, offset) ->
             System.arraycopy(
                 buffer, offset, values, index * VALUE_STRIDE, slots.getArray(index).valueBytes()),
-        badIndexes ->
-            executeOn(
-                leaderTable,
-                () -> {
-                  deliverValues(values, badIndexes, sink);
-                  onComplete.accept(badIndexes);
-                }));
+        badIndexes -> completeRead(values, badIndexes, sink, onComplete));
+  }
+
+  private void completeRead(
+      byte[] values, int[] badIndexes, ValueSink sink, Consumer<int[]> onComplete) {
+    executeOn(
+        leaderTable,
+        () -> {
+          deliverValues(values, badIndexes, sink);
+          onComplete.accept(badIndexes);
+        });
   }
 
   /** {@code badIndexes} is sorted. */

@@ -149,7 +149,8 @@ final class VirtualCluster {
             StorageMetrics.NONE,
             scheduler,
             scheduler,
-            new ReadThread(new InlineScheduler(), this::sendLeaderRequest));
+            new ReadThread(new InlineScheduler(), this::sendLeaderRequest),
+            List.of(new ReadThread(new InlineScheduler(), this::sendLeaderRequest)));
     shard = new ObliviousShard(environment);
     shard.startLeading(new FixedLatencyLog(), ++term);
   }
