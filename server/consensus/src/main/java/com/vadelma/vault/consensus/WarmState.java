@@ -26,6 +26,13 @@ public interface WarmState {
   }
 
   /**
+   * Returns whether this leader has a backlog from its takeover, which a transfer would restart.
+   */
+  default boolean isCatchingUp() {
+    return false;
+  }
+
+  /**
    * Returns the next update of the stream, and fails unless this member leads.
    *
    * @param streamId positive; a new one sends the whole state again

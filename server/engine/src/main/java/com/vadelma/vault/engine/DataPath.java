@@ -2,6 +2,7 @@ package com.vadelma.vault.engine;
 
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.directory.state.DirectoryListener;
 import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.Barrier;
@@ -49,6 +50,9 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
   private final EngineMonitor monitor;
   private final List<Runnable> deletions = new ArrayList<>();
   private boolean hasPreparedLog;
+
+  /** The id of the last job that has waited for the refill, or -1. */
+  private long lastDelayedJobId = -1;
 
   DataPath(
       LeaderContext context,
@@ -107,11 +111,26 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     log.proposeBatches();
     jobs.pollJobs();
     clock.poll();
+    updateCatchUp();
     // A deletion during the refill would make it wait for an extent that is gone.
     if (!deletions.isEmpty() && refill.isComplete()) {
       deletions.forEach(Runnable::run);
       deletions.clear();
     }
+  }
+
+  /** The jobs that waited for the refill have used up their lag, and would have to start again. */
+  private void updateCatchUp() {
+    if (refill.isComplete() && !replicator.isCatchingUp()) {
+      return;
+    }
+    List<PlannedJob> planned = context.directory.getJobs();
+    if (!refill.isComplete() && !planned.isEmpty()) {
+      lastDelayedJobId = planned.getLast().id();
+    }
+    replicator.setCatchingUp(
+        !refill.isComplete()
+            || (!planned.isEmpty() && planned.getFirst().id() <= lastDelayedJobId));
   }
 
   EngineMonitor getMonitor() {

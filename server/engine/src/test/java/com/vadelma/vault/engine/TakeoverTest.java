@@ -76,6 +76,22 @@ class TakeoverTest {
     fixture.checkAllRecords();
   }
 
+  @Test
+  void leaderCatchesUpUntilTheJobsThatWaitedForItsRefillHaveFinished() {
+    fixture.runUntil(() -> !fixture.shard.getDirectory().getJobs().isEmpty());
+    fixture.jobNanos = Duration.ofMillis(500).toNanos();
+    fixture.restartFromCheckpoint();
+    fixture.submit(createFetch(0));
+    fixture.runUntil(() -> fixture.shard.getWarmState().getMark().step() > 0);
+
+    fixture.scheduler.advanceTime(Duration.ofMillis(400));
+    assertThat(fixture.shard.getWarmState().isCatchingUp()).isTrue();
+
+    fixture.scheduler.advanceTime(Duration.ofMillis(200));
+    assertThat(fixture.shard.getWarmState().isCatchingUp()).isFalse();
+    assertThat(fixture.shard.getDirectory().getJobs()).as("later jobs").isNotEmpty();
+  }
+
   /** Queues all puts on one link, except log batches, which have their own connections. */
   private void limitPutRate(double bytesPerSecond) {
     long[] idleNanos = {0};

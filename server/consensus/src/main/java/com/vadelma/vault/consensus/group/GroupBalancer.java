@@ -333,6 +333,7 @@ final class GroupBalancer {
 
   private boolean canServeAtOnce(Map<String, PeerReport> reports, String peer) {
     return successors.isCurrent(peer)
+        && !successors.isSelfCatchingUp()
         && hasReport(reports, peer, report -> report.isWarm(shard) && !report.isWarmingUp());
   }
 

@@ -85,6 +85,10 @@ final class SuccessorSelector implements AutoCloseable {
     return driver.getWarmState().isWarm();
   }
 
+  boolean isSelfCatchingUp() {
+    return driver.getWarmState().isCatchingUp();
+  }
+
   /** Call it while this member does not lead, in case it wins the next election. */
   void prepareElection(
       MemberState state, Map<String, PeerReport> reports, Predicate<PeerReport> canTakeOver) {

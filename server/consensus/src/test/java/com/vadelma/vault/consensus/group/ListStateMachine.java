@@ -38,6 +38,7 @@ final class ListStateMachine implements LogStateMachine, WarmState {
   final AtomicInteger updateCount = new AtomicInteger();
   volatile BooleanSupplier warmCondition = () -> true;
   volatile boolean hasBacklog;
+  volatile boolean isCatchingUp;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
   private final Map<Long, CompletableFuture<Boolean>> proposals = new ConcurrentHashMap<>();
@@ -116,6 +117,11 @@ final class ListStateMachine implements LogStateMachine, WarmState {
   @Override
   public boolean isWarm() {
     return warmCondition.getAsBoolean();
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.vadelma.vault.common.Json;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntSupplier;
@@ -61,6 +62,32 @@ class SuccessorTest {
       getReplica(preferred).warmCondition = () -> true;
       waitUntil("g0 leads again", () -> preferred.isLeading(0));
       assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void shardReturnsToItsPreferredLeaderOnlyAfterTheLeaderHasCaughtUp() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node preferred = cluster.nodes.get(0);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> preferred.isLeading(0));
+      List<Node> others = cluster.nodes.subList(1, 3);
+      waitUntil(
+          "all have replicas",
+          () -> others.stream().allMatch(node -> node.replicas.containsKey(0)));
+      others.forEach(node -> getReplica(node).isCatchingUp = true);
+      preferred.stop();
+      cluster.appendValues(1);
+      preferred.start();
+      waitUntil(
+          "g0 is the successor",
+          () -> preferred.replicas.containsKey(0) && getReplica(preferred).updateCount.get() > 0);
+
+      Thread.sleep(OBSERVATION_TIME);
+      assertThat(preferred.isLeading(0)).isFalse();
+
+      others.forEach(node -> getReplica(node).isCatchingUp = false);
+      waitUntil("g0 leads again", () -> preferred.isLeading(0));
     }
   }
 

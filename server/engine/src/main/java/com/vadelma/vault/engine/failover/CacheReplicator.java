@@ -68,6 +68,7 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
   private long lastUpdateNanos;
   private boolean isTimerScheduled;
   private volatile boolean isWarm = true;
+  private volatile boolean isCatchingUp;
 
   public CacheReplicator(Scheduler scheduler, ShardDirectory directory) {
     this.scheduler = scheduler;
@@ -94,6 +95,7 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
   /** Updates that are queued still apply, since the log entries that they need may be committed. */
   public void startLeading() {
     isLeading = true;
+    isCatchingUp = false;
     streamId = 0;
   }
 
@@ -148,6 +150,15 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
   @Override
   public boolean isWarm() {
     return isWarm;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
+  public void setCatchingUp(boolean isCatchingUp) {
+    this.isCatchingUp = isCatchingUp;
   }
 
   @Override
