@@ -156,6 +156,23 @@ class WorkerTest {
   }
 
   @Test
+  void pausedNodeAbandonsNoJobOfAHealthyWorker() {
+    loadShard(PadFormat.SEED, "w0", "w1");
+    // The wait for a straggler grows with the other nodes' latency.
+    fixture.providers.setLatency((_, _) -> Duration.ofMillis(50).toNanos());
+    runLoad(Duration.ofSeconds(1));
+
+    fixture
+        .providers
+        .getNode(1)
+        .pauseUntil(fixture.scheduler.nanoTime() + Duration.ofSeconds(9).toNanos());
+    runLoad(Duration.ofSeconds(10));
+
+    assertThat(fixture.getCount(Counter.ABANDONED_JOBS)).isZero();
+    checkNoRequestFailed();
+  }
+
+  @Test
   void shortPauseAbandonsNothing() {
     loadShard(PadFormat.SEED, "w0");
     runLoadUntilBusy(hosts.getHost("w0"));

@@ -16,6 +16,7 @@ import com.vadelma.vault.engine.jobs.LocalJobRunner.Worker;
 import com.vadelma.vault.storage.StorageEnvironment;
 import com.vadelma.vault.storage.arrays.ArrayStore.Priority;
 import com.vadelma.vault.storage.arrays.ArrayStore.Transfer;
+import com.vadelma.vault.storage.arrays.ArrayStore.ValueSource;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import com.vadelma.vault.storage.arrays.SlotList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ final class LocalJob implements LocalJobRunner.ObservableJob {
   private final List<Transfer> transfers = new ArrayList<>();
   private final @Nullable WriteReceipt[] receipts;
   private final AtomicLong processedSlotCount = new AtomicLong();
+  private final AtomicInteger stragglerCount = new AtomicInteger();
   private double bytesPerSecond;
   private @Nullable SlotBuffer carriedValues;
   private boolean isWriting;
@@ -96,6 +99,11 @@ final class LocalJob implements LocalJobRunner.ObservableJob {
   @Override
   public long getProcessedSlotCount() {
     return processedSlotCount.getOpaque();
+  }
+
+  @Override
+  public boolean isAwaitingStraggler() {
+    return stragglerCount.get() > 0;
   }
 
   /** Only the job's thread writes the count, so it needs no atomic addition. */
@@ -243,14 +251,30 @@ final class LocalJob implements LocalJobRunner.ObservableJob {
               .writeArray(
                   output.array(),
                   specification.lifetime(),
-                  (position, target, offset) -> {
-                    countSlot();
-                    values.copyValue(position, target, offset);
-                  },
+                  new ObservedSource(values),
                   receipt -> onOutputWritten(outputIndex, receipt)));
       firstCarriedIndex += output.sources().length;
     }
     applyRate();
+  }
+
+  private final class ObservedSource implements ValueSource {
+    private final OutputValues values;
+
+    ObservedSource(OutputValues values) {
+      this.values = values;
+    }
+
+    @Override
+    public void copyValue(int position, byte[] buffer, int offset) {
+      countSlot();
+      values.copyValue(position, buffer, offset);
+    }
+
+    @Override
+    public void onStragglerChanged(boolean isAwaited) {
+      stragglerCount.addAndGet(isAwaited ? 1 : -1);
+    }
   }
 
   private void onOutputWritten(int outputIndex, @Nullable WriteReceipt receipt) {

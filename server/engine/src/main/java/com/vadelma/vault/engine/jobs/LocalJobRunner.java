@@ -22,6 +22,9 @@ public final class LocalJobRunner implements JobRunner {
     /** Returns the slots that the job has read and written. */
     long getProcessedSlotCount();
 
+    /** Returns whether a write waits for a single node, which is no fault of this process. */
+    boolean isAwaitingStraggler();
+
     /** Like {@link #cancel()}. {@code onStopped} runs once the job uses no more of its data. */
     void cancel(Runnable onStopped);
   }

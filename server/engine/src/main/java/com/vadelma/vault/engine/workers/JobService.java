@@ -188,15 +188,17 @@ public final class JobService {
   }
 
   private Message.Report handlePoll(Message.Poll poll) {
-    var processedSlotCounts = new ArrayList<Long>();
+    var progress = new ArrayList<Message.Progress>();
     for (JobRate rate : poll.jobs()) {
       HostedJob job = jobs.get(new JobId(poll.runnerId(), rate.sequence()));
       if (job == null || job.runningJob == null) {
-        processedSlotCounts.add(0L);
+        progress.add(new Message.Progress(0, false));
       } else {
         job.leaseEndNanos = scheduler.nanoTime() + LEASE_NANOS;
         job.runningJob.setBytesPerSecond(rate.bytesPerSecond());
-        processedSlotCounts.add(job.runningJob.getProcessedSlotCount());
+        progress.add(
+            new Message.Progress(
+                job.runningJob.getProcessedSlotCount(), job.runningJob.isAwaitingStraggler()));
       }
     }
     dropJobs(job -> isCancelled(job.start.id(), poll));
@@ -209,7 +211,7 @@ public final class JobService {
             .mapToLong(job -> job.start.specification().countOutputSlots())
             .sum(),
         load.getSlotsPerSecond(scheduler.nanoTime()),
-        processedSlotCounts);
+        progress);
   }
 
   private static boolean isCancelled(JobId id, Message.Poll poll) {

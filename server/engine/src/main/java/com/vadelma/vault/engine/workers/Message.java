@@ -56,7 +56,7 @@ sealed interface Message {
    * @param jobCount of all runners
    * @param otherSlotCount the output slots of other runners' jobs
    * @param slotsPerSecond see {@link HostLoad}
-   * @param processedSlotCounts for each job of the poll, the slots that it has read and written
+   * @param progress for each job of the poll
    */
   record Report(
       boolean acceptsJobs,
@@ -64,6 +64,9 @@ sealed interface Message {
       int jobCount,
       long otherSlotCount,
       double slotsPerSecond,
-      List<Long> processedSlotCounts)
+      List<Progress> progress)
       implements Message {}
+
+  /** The slots that a job has read and written, and whether it waits for a single node. */
+  record Progress(long slotCount, boolean isAwaitingStraggler) {}
 }

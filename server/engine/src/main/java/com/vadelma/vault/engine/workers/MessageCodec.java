@@ -79,7 +79,10 @@ final class MessageCodec {
             .writeInt(report.jobCount())
             .writeLong(report.otherSlotCount())
             .writeDouble(report.slotsPerSecond());
-        writeList(output, report.processedSlotCounts(), output::writeLong);
+        writeList(
+            output,
+            report.progress(),
+            job -> output.writeLong(job.slotCount()).writeBoolean(job.isAwaitingStraggler()));
       }
     }
   }
@@ -117,7 +120,7 @@ final class MessageCodec {
               input.readInt(),
               input.readLong(),
               input.readDouble(),
-              readList(input, input::readLong));
+              readList(input, () -> new Message.Progress(input.readLong(), input.readBoolean())));
       default -> throw new IllegalArgumentException("message type " + type + " is unknown");
     };
   }

@@ -15,7 +15,7 @@ final class RemoteJob implements RunningJob {
 
   private static final double MIN_RATE_FRACTION = 0.5;
 
-  /** Outlasts a write's wait for one paused node. */
+  /** Outlasts a read's wait for one paused node. A write's wait for one node is not counted. */
   private static final double MAX_DELAY_SECONDS = 0.8;
 
   final JobSpecification specification;
@@ -30,6 +30,7 @@ final class RemoteJob implements RunningJob {
 
   private final RemoteJobRunner runner;
   private long processedSlotCount;
+  private boolean isAwaitingStraggler;
   private double delaySeconds;
 
   RemoteJob(
@@ -79,11 +80,13 @@ final class RemoteJob implements RunningJob {
   }
 
   void addElapsedTime(double seconds) {
-    delaySeconds += isAwaitingDecision ? 0 : seconds;
+    delaySeconds += isAwaitingDecision || isAwaitingStraggler ? 0 : seconds;
   }
 
   /** Subtracts the time that the new slots may take, on a host that runs {@code jobCount} jobs. */
-  void recordProgress(long slotCount, int jobCount) {
+  void recordProgress(Message.Progress progress, int jobCount) {
+    long slotCount = progress.slotCount();
+    isAwaitingStraggler = progress.isAwaitingStraggler();
     int valueBytes = specification.outputs().getFirst().array().valueBytes();
     double minSlotsPerSecond =
         Math.min(

@@ -300,9 +300,7 @@ public final class RemoteJobRunner implements JobRunner {
       return;
     }
     for (int index = 0; index < polledJobs.size(); index++) {
-      polledJobs
-          .get(index)
-          .recordProgress(report.processedSlotCounts().get(index), report.jobCount());
+      polledJobs.get(index).recordProgress(report.progress().get(index), report.jobCount());
     }
     // A host that has answered late must answer the next poll in time.
     host.report = host.pollAgeTicks > MAX_SILENT_TICKS ? null : report;

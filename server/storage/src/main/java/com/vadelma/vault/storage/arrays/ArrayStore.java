@@ -28,6 +28,9 @@ public interface ArrayStore {
   /** Supplies the values of an array, each once and in the order of their positions. */
   interface ValueSource {
     void copyValue(int position, byte[] buffer, int offset);
+
+    /** The write has begun or ceased to wait for a single node. Such waits have a bounded sum. */
+    default void onStragglerChanged(boolean isAwaited) {}
   }
 
   /** Whether a client waits for a read. */

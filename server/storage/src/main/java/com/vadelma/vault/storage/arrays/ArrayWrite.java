@@ -145,6 +145,9 @@ final class ArrayWrite implements ArrayStore.Transfer {
     if (straggler != NO_STRAGGLER) {
       straggledNanos[straggler] += nowNanos - stragglerSinceNanos;
     }
+    if (straggler == NO_STRAGGLER || column == NO_STRAGGLER) {
+      source.onStragglerChanged(column != NO_STRAGGLER);
+    }
     straggler = column;
     stragglerSinceNanos = nowNanos;
     if (column != NO_STRAGGLER) {
