@@ -5,6 +5,7 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.SlotCipher;
 import com.vadelma.vault.directory.extents.Layout;
+import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.jobs.JobRunner;
@@ -120,19 +121,22 @@ final class OmittedPayloads implements StorageTransport, JobRunner {
     return sealedSlots;
   }
 
-  /** Without them, the leader would repair the arrays. */
+  /** Without them, the leader would repair the arrays and the log's pads. */
   private Response addArrays(StorageMember node, Response.Extents listing) {
     var extents = new ArrayList<>(listing.extents());
-    directory
-        .get()
-        .forEachArray(
-            array -> {
-              if (array.layout().nodeIds().contains(node.id())) {
-                int itemCount = array.slotCount() / StoredArray.ITEM_SLOTS / array.layout().width();
-                extents.add(
-                    new Response.ExtentSummary(labels.computeExtentLabel(array), itemCount, 0));
-              }
-            });
+    var arrays = new ArrayList<StoredArray>();
+    directory.get().forEachArray(arrays::add);
+    for (LogExtent log : directory.get().listLogExtents()) {
+      if (log.closingProvider() != node.provider()) {
+        arrays.add(log.getPadArray(node.provider()));
+      }
+    }
+    for (StoredArray array : arrays) {
+      if (array.layout().nodeIds().contains(node.id())) {
+        int itemCount = array.slotCount() / StoredArray.ITEM_SLOTS / array.layout().width();
+        extents.add(new Response.ExtentSummary(labels.computeExtentLabel(array), itemCount, 0));
+      }
+    }
     return new Response.Extents(listing.state(), extents);
   }
 }
