@@ -45,9 +45,10 @@ public record DelayReport(List<Integer> intervalMillis, int heldMillis, Capacity
       return Difference.NONE;
     }
     int latestOtherMillis = other.intervalMillis.getFirst();
-    if (isFaulty()
+    // A cut link shows as a delay until its probes time out, and then as a fault.
+    if (selectHighest(2, 2) >= Delay.FAULT_MILLIS
         && exceeds(
-            Delay.FAULT_MILLIS,
+            selectHighest(4, 4),
             Math.max(latestOtherMillis, other.selectHighest(2, 12)),
             URGENT_MARGIN_MILLIS)) {
       return Difference.URGENT;

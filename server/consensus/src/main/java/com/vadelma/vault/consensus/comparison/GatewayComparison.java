@@ -107,7 +107,8 @@ public final class GatewayComparison {
     report = next;
   }
 
-  private String describeCause() {
+  /** Returns this gateway's largest recent delay, as the reason for a handover. */
+  public synchronized String describeCause() {
     List<Interval> recent =
         intervals.stream()
             .limit(DESCRIBED_INTERVAL_COUNT)

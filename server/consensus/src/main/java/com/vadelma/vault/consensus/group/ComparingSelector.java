@@ -213,7 +213,7 @@ final class ComparingSelector implements MemberSelector {
       return false;
     }
     if (isTarget) {
-      LOG.warn("shard {}: this leader hands over: {}", shard, comparison.getDescription());
+      LOG.warn("shard {}: this leader hands over: {}", shard, comparison.describeCause());
       comparison.recordHandover();
     }
     return true;

@@ -39,6 +39,20 @@ class GatewayComparisonTest {
   }
 
   @Test
+  void cutLinkCountsFromItsFirstLateProbeAlthoughEachMemberHadOneSlowInterval() {
+    setDelays(10, 700, 700);
+    cluster.runInterval();
+
+    for (int millis : new int[] {400, 800, Delay.FAULT_MILLIS, Delay.FAULT_MILLIS}) {
+      assertThat(cluster.moves).isEmpty();
+      setDelays(millis, 10, 10);
+      cluster.runInterval();
+    }
+
+    assertThat(cluster.leaders[0]).isNotZero();
+  }
+
+  @Test
   void slowGatewayNamesItsLargestDelay() {
     GatewayComparison slow = cluster.gateways.getFirst();
     List<Delay> delays =
