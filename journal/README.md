@@ -38,6 +38,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Splits on the oblivious engine](engine-splits.md)
 - [Continuing without bad slots](damaged-slots.md)
 - [The warm successor of the oblivious engine](warm-successor.md)
+- [The first seconds of a new leader](takeover.md)
 - [Converting paged clusters](conversion.md)
 - [Timeouts of bulk transfers, and two nodes down](engine-timeouts.md)
 

@@ -42,7 +42,4 @@ Each has a test now. The randomized test alone misses a successor that ignores r
 The pause after a leader is killed is not measured yet, with or without the copy, and neither is the stream's cost. The only run on real processes had 1,500 records, three gateways
 and twelve nodes on three cores of an overloaded machine. The leader got SIGKILL just after a load of 100 operations/s. Its successor read 7 rounds and 2 log extents, and every record was read back correctly.
 
-## What remains
-
-- The copy has no unpinned blocks, so a new leader first misses the popular records that had left the window.
-- This engine has no [JIT warm-up](warm-ups.md) for a follower that has never led.
+The copy has since gained the unpinned blocks that requests use, and followers a JIT warm-up; see [takeover.md](takeover.md).

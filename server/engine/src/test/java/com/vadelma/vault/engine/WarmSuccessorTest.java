@@ -12,6 +12,7 @@ import com.vadelma.vault.consensus.WarmState;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.blocks.TakenRound;
+import com.vadelma.vault.directory.records.RecordEntry;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.cache.CachedBlock;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -78,22 +80,29 @@ class WarmSuccessorTest {
     return readCount[0];
   }
 
-  /** Checks that the follower pins only what the directory pins, and has the leader's values. */
+  /** Checks that the follower holds only live blocks, with the leader's values and pins. */
   private void checkCopy() {
     ShardDirectory directory = successor.follower.getDirectory();
-    int pinnedCount = 0;
     BlockCache leaderCache = fixture.shard.getWarmState().getCache();
+    var liveBlocks = new BitSet();
+    for (int id : fixture.expectedBodies.keySet()) {
+      RecordEntry entry = directory.findRecord(computeTag(id));
+      Arrays.stream(entry == null ? new int[0] : entry.blocks()).forEach(liveBlocks::set);
+    }
     for (int block = 0; block < MAX_BLOCK_COUNT; block++) {
       CachedBlock copy = getFollowerCache().findBlock(block);
-      CachedBlock original = leaderCache.findBlock(block);
-      if (copy != null && (directory.isPinned(block) || original != null)) {
-        pinnedCount += directory.isPinned(block) ? 1 : 0;
+      if (copy != null) {
+        assertThat(liveBlocks.get(block)).as("block %d belongs to a record", block).isTrue();
+        assertThat(copy.isPinned())
+            .as("block %d is pinned", block)
+            .isEqualTo(directory.isPinned(block));
+        CachedBlock original = leaderCache.findBlock(block);
+        assertThat(original).as("the leader's block %d", block).isNotNull();
         assertThat(Arrays.equals(copy.getValue(), original.getValue()))
             .as("block %d has the leader's value", block)
             .isTrue();
       }
     }
-    assertThat(getFollowerCache().getPinnedCount()).isLessThanOrEqualTo(pinnedCount);
   }
 
   /** Checks all records, and again after jobs have stored what the leader has inherited. */
@@ -319,8 +328,21 @@ class WarmSuccessorTest {
 
     assertThat(successor.deliverUpdate(update)).isCompleted();
 
+    checkCopy();
     successor.swapRoles();
     checkAllRecordsDurably();
+  }
+
+  @Test
+  void followerDropsTheUnpinnedBlocksOfADeletedRecord() {
+    cacheFirstRecords(10);
+    int block = fixture.shard.getDirectory().findRecord(computeTag(0)).blocks()[0];
+    successor.flushUpdates();
+    assertThat(getFollowerCache().findBlock(block).isPinned()).isFalse();
+
+    fixture.execute(new Operation.Delete(computeTag(0), Precondition.NONE, null));
+
+    assertThat(getFollowerCache().findBlock(block)).isNull();
   }
 
   @Test
@@ -335,16 +357,20 @@ class WarmSuccessorTest {
 
   @Test
   void followerDropsDeletedBlocksAndThoseThatLeaveTheWindow() {
-    fixture.storeRecords(0, 1, 2);
+    fixture.storeRecords(0, 2, 2);
     int block = fixture.shard.getDirectory().findRecord(computeTag(0)).blocks()[0];
+    int unusedBlock = fixture.shard.getDirectory().findRecord(computeTag(1)).blocks()[0];
     successor.flushUpdates();
     assertThat(getFollowerCache().findBlock(block)).isNotNull();
 
     fixture.execute(new Operation.Delete(computeTag(0), Precondition.NONE, null));
     assertThat(getFollowerCache().findBlock(block)).isNull();
+    assertThat(getFollowerCache().findBlock(unusedBlock)).isNotNull();
     fixture.scheduler.advanceTime(Duration.ofSeconds(5));
+    successor.flushUpdates();
 
     assertThat(getFollowerCache().getPinnedCount()).isZero();
+    assertThat(getFollowerCache().findBlock(unusedBlock)).isNull();
     checkCopy();
   }
 

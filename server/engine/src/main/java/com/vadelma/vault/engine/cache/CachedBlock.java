@@ -55,6 +55,10 @@ public final class CachedBlock extends LinearHashTable.Node<CachedBlock> {
     return block;
   }
 
+  public boolean isPinned() {
+    return state == State.PINNED;
+  }
+
   /** Returns the bytes, which nobody may change, or null while they are awaited. */
   public byte @Nullable [] getValue() {
     return value;

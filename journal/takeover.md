@@ -1,0 +1,79 @@
+# The first seconds of a new leader
+
+## Problem
+
+The oblivious engine missed all three targets for a change of leader [on a full shard](time-table-one-shard.md#faults).
+
+| Event | Target | Measured before |
+| --- | --- | --- |
+| A planned transfer | No failure, and no delay over 100 ms | 2,011 requests failed. `DrainTest` failed too. |
+| The leader is killed | Waits of at most 2 s | 11.6 s |
+| Everything is killed | All records within 30 s | 43 s |
+
+## Why a planned transfer failed requests
+
+A scratch build logged each step of `DrainTest`'s transfers, on eight cores of a machine with a load average of 250.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A leader serves once three providers are listed, but refused stores until all four had a listed write quorum. | All three takeovers under load began to serve while they were not writable. | Stores wait for first listings that are still running. |
+| Two nodes that had not replied yet counted as full. | A tester's history had 7 `disk_full` in 26 changes of leader. | A provider's space is unknown until each node has replied or failed. |
+| The first store waited for two log extents, which are 38 MB of pads. | With only the first change, they took a cold JVM 3.8 s, and `DrainTest` failed with `overloaded`. | The first extent has 512 cells, and is written alone. |
+| Routers stop repeating timed-out operations once the leader reports service, which it did before it could store. | The same run | It reports service once that extent's write has ended. |
+
+The first suspects were wrong: followers already keep their connections to the nodes open, and the transfer already waited for the copy of the cache.
+
+The short extent alone left the first store at 230 ms, in virtual time on a link of 250 MB/s. A store also waits for the backup's first batch. That batch's pads missed the backup's first tick,
+because the last listings came just after it, and then queued behind the full extents. Now a listing's end wakes the backup, and the full extents wait for its first batch. `TakeoverTest` requires 100 ms.
+
+| Rejected, unbuilt | Reason |
+| --- | --- |
+| Hand a spare extent and its seeds to the successor | It saves the last 2.4 MB and one round trip. But two gateways would hold one set of pads, and an extent would outlive its epoch. |
+| Write an extent's pads in the order of use | Their positions are permuted over the whole extent. |
+
+The short extent shifted the boundaries of all later ones, and three tests failed. Each had passed by luck:
+
+- `LeaderChurnTest`: the retained log of a small shard came within 200 cells of its limit. The window's advance began at half of that limit, but extents are released whole. It now begins four extents below the limit, and the peak fell from 26,432 cells to 21,952.
+- `ProviderLossTest`: one more retained extent made a fourth batch of returning slots. The test allows that batch the same 60 s as the others.
+- The leakage suite's comparison of secrets: its providers without payloads did not list log pads. That started a repair, at a time that follows from the log's closing provider.
+
+## A killed leader
+
+The shard's thread was 76 to 91% busy before the fault, so a successor with any extra cost never caught up with the backlog of the election.
+
+**Uncompiled code.** `LeaderWarmUp` runs 25,000 operations on a shard in memory, once a follower has 50,000 records. Its first 5,000 took 4.6 s and its last 0.9 s, on busy cores. With full pads its providers held over 600 MB, so it uses
+seeded pads and about 200 MB, and runs only in a heap of 1 GiB or more. The code of HTTP, TLS and the Raft leader stays cold.
+
+**A cache of only pinned blocks.** A popular record that nobody overwrites leaves the window after 36 s, and the successor dropped it then.
+
+| Option | Verdict |
+| --- | --- |
+| The follower keeps whatever leaves the window | It does not see hits, so misses that are never repeated would push the popular blocks out. |
+| The leader also sends its evictions | An exact mirror, but it needs a queue, and copies blocks that nobody uses. |
+| **Chosen:** a second cursor, in the LRU list | It sends each reused block once, and its number for later uses. Uses never decide when an update leaves, since a refill shows the last mark to the providers. |
+
+Its gain under load was not measured by itself. In `WarmSuccessorTest` a new leader hits all 300 such records.
+
+## A restart of everything
+
+**The refill** took 21 s for about 3.5 million slots. That is 6 µs each, the same as a round's slot cost the shard's thread, so that thread was taken to be the limit. The job threads, which are idle
+until the refill ends, now request and authenticate the slots. The shard's thread only combines them.
+
+**The transfer to the preferred leader** came at the refill's end, when the jobs had no lag left, and made them start again. It now waits until the jobs that waited for the refill have finished.
+
+## A leader that is cut off from a provider
+
+A tester measured 2.3 and 2.8 s until the transfer began, against a promise of 3 s for the whole handover. The probes take 1 s to time out, and the rule then wanted 1.6 s of faults.
+The intervals with late probes now count, which is calculated at 1.5 to 1.9 s. The tests of shared faults pass unchanged.
+
+## Measurements
+
+One shard of 100,000 records with seeded pads ran at 3,000 operations/s with retries, with all 27 processes and the generator on eight busy cores. Each row is one run.
+
+| Cluster's files | The leader is killed | It returns | Errors |
+| --- | --- | --- | --- |
+| In memory | The longest request took 1.17 s. | Stores resumed after 0.35 s, and the backlog was gone after about 0.45 s. | None |
+| On a disk that other tests saturated | 4.0 s | The transfer took 1.6 s. Jobs were at the end of their lag before it, and requests later waited up to 15 s. | 259 |
+
+In the first row's transfer, the old leader ended its operations in 22 ms, the election took 127, the epoch's first entry 34, the listings 31 and the first pads 132.
+**So the target of 100 ms is missed.** The election alone exceeds it, in a process whose Raft leader code has never run.
