@@ -64,7 +64,7 @@ public final class JobSchedule {
     this.window = window;
     refresh = new RefreshCursor(schedules, arrays);
     for (int shareIndex = 0; shareIndex < Addresses.PROVIDER_COUNT; shareIndex++) {
-      schedules.add(new ProviderSchedule(shareIndex == 0, sizes));
+      schedules.add(new ProviderSchedule(shareIndex, sizes));
     }
   }
 

@@ -14,7 +14,16 @@ final class ProviderSchedule {
   private static final int LEVEL_1_INTERVAL = 3;
   private static final int LEVEL_2_INTERVAL = 12;
 
+  private static final int PAD_PROVIDER_COUNT = Addresses.PROVIDER_COUNT - 1;
+
   private final boolean isClosing;
+
+  /**
+   * The pad providers share one clock, and take turns within each partition's interval. Jobs finish
+   * in order, so three large ones that were due together would use up the lag of the next ones.
+   */
+  private final int turnsAhead;
+
   private final PublicSizes sizes;
   private final Partition[] partitionByBucket = new Partition[Addresses.BUCKET_COUNT];
 
@@ -24,19 +33,21 @@ final class ProviderSchedule {
   private long cycleNumber;
   private int nextBucket;
 
-  private record Cycle(long start, long period, long lag) {
-    long getDueClock(Partition partition) {
-      return start + period * partition.getEndBucket() / Addresses.BUCKET_COUNT;
-    }
-  }
+  private record Cycle(long start, long period, long lag) {}
 
-  ProviderSchedule(boolean isClosing, PublicSizes sizes) {
-    this.isClosing = isClosing;
+  ProviderSchedule(int shareIndex, PublicSizes sizes) {
+    isClosing = shareIndex == 0;
+    turnsAhead = isClosing ? 0 : shareIndex - 1;
     this.sizes = sizes;
     int bucketCount = sizes.getTargetBucketCount(isClosing);
     for (int bucket = 0; bucket < Addresses.BUCKET_COUNT; bucket += bucketCount) {
       putPartition(new Partition(bucket, bucketCount));
     }
+  }
+
+  private long computeDueClock(Cycle cycle, Partition partition) {
+    int turn = PAD_PROVIDER_COUNT * partition.getEndBucket() - turnsAhead * partition.bucketCount;
+    return cycle.start() + cycle.period() * turn / (PAD_PROVIDER_COUNT * Addresses.BUCKET_COUNT);
   }
 
   Partition getPartition(int bucket) {
@@ -62,14 +73,14 @@ final class ProviderSchedule {
 
   /** The shard must be created, as for {@link #getNextDeadline}. */
   long getNextDueClock() {
-    return cycles.getFirst().getDueClock(getNextPartition());
+    return computeDueClock(cycles.getFirst(), getNextPartition());
   }
 
   /**
    * Returns whether this cycle's job for {@code partition} is unplanned, and due by {@code clock}.
    */
   boolean isDue(Partition partition, long clock) {
-    return partition.firstBucket >= nextBucket && clock >= cycles.getFirst().getDueClock(partition);
+    return partition.firstBucket >= nextBucket && clock >= computeDueClock(cycles.getFirst(), partition);
   }
 
   long getNextDeadline() {
@@ -117,7 +128,7 @@ final class ProviderSchedule {
       long lag = Math.max(sizes.getLag(isClosing), last.lag());
       cycles.add(new Cycle(last.start() + last.period(), sizes.getPeriod(isClosing), lag));
     }
-    return cycles.get(cycleOffset).getDueClock(partition) + cycles.get(cycleOffset).lag();
+    return computeDueClock(cycles.get(cycleOffset), partition) + cycles.get(cycleOffset).lag();
   }
 
   /** Returns the most steps of its clock for which an array of one cycle would be sized now. */

@@ -18,6 +18,11 @@ public final class PublicSizes {
   /** With more closing partitions, a shard could have more arrays than handles. */
   private static final int MAX_PARTITION_COUNT = 512;
 
+  // Divisors of sqrt(N). Smaller partitions have relatively more unused slots, which costs most in
+  // the small levels, and larger ones have longer jobs; see journal/engine-costs.md.
+  private static final int CLOSING_PARTITION_DIVISOR = 10;
+  private static final int PAD_PARTITION_DIVISOR = 8;
+
   private static final int LOG_MARGIN_CELLS = 2048;
 
   /** Counts are rounded up to 2^5 values per power of two. */
@@ -75,9 +80,10 @@ public final class PublicSizes {
 
   /** Returns the buckets of a partition at or below which it is not split. */
   int getTargetBucketCount(boolean isClosing) {
+    int divisor = isClosing ? CLOSING_PARTITION_DIVISOR : PAD_PARTITION_DIVISOR;
     int partitionCount =
         Math.clamp(
-            Integer.highestOneBit((int) Math.sqrt(blockCount) / 8),
+            Integer.highestOneBit((int) Math.sqrt(blockCount) / divisor),
             MIN_PARTITION_COUNT,
             MAX_PARTITION_COUNT);
     return Addresses.BUCKET_COUNT / (isClosing ? partitionCount : 2 * partitionCount);

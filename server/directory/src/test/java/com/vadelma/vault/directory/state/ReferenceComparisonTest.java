@@ -36,17 +36,17 @@ class ReferenceComparisonTest {
     reference = new ReferenceShard(driver);
     driver.createShard(closingProvider, 0);
     ShardDirectory directory = driver.directory;
-    var workload = new RandomWorkload(driver, 12_000);
-    runActions(workload, 10_000);
+    var workload = new RandomWorkload(driver, 18_000);
+    runActions(workload, 15_000);
     assertThat(directory.getProviderOfTier(0)).isEqualTo(closingProvider);
-    assertThat(directory.getPublicBlockCount()).isGreaterThan(20_000);
+    assertThat(directory.getPublicBlockCount()).isGreaterThan(30_000);
     assertThat(countPartitions(Addresses.TOP_LEVEL)).isEqualTo(16);
     assertThat(countPartitions(Addresses.TOP_LEVEL + 1)).isEqualTo(32);
     long peakSlotCount = countCurrentSlots();
     int peakBlockCount = directory.getPublicBlockCount();
 
     workload.recordCount = 300;
-    IntStream.range(300, 12_000).forEach(index -> driver.deleteRecord(ShardDriver.getTag(index)));
+    IntStream.range(300, 18_000).forEach(index -> driver.deleteRecord(ShardDriver.getTag(index)));
     // The pad arrays' dummy slots shrink within two cycles, whose lengths were fixed before.
     long endClock = directory.getClock((closingProvider + 1) % 4) + 3L * peakBlockCount;
     while (directory.getClock((closingProvider + 1) % 4) < endClock) {

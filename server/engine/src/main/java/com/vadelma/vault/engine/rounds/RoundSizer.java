@@ -81,13 +81,13 @@ final class RoundSizer {
 
     int computeSteps(long missedCount) {
       double mean = computeMean(missedCount);
-      return SizeLadder.roundUp((int) Math.min(mean + 2 * Math.sqrt(mean), MAX_BASE_STEPS));
+      return SizeLadder.roundUpSteps((int) Math.min(mean + 2 * Math.sqrt(mean), MAX_BASE_STEPS));
     }
   }
 
   RoundSizer(int initialSteps, long roundDelayNanos, long nowNanos) {
     maxDelaysPerRound = (int) Math.max(1, MAX_ROUND_SPACING_NANOS / Math.max(1, roundDelayNanos));
-    baseSteps = SizeLadder.roundUp(Math.min(initialSteps, MAX_BASE_STEPS));
+    baseSteps = SizeLadder.roundUpSteps(Math.min(initialSteps, MAX_BASE_STEPS));
     maxCallIntervalNanos = Math.max(MAX_ROUND_SPACING_NANOS, 2 * roundDelayNanos);
     lastCallNanos = nowNanos;
   }

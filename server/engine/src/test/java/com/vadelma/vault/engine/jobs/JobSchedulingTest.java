@@ -82,7 +82,7 @@ class JobSchedulingTest {
   @Test
   void jobsThatBecomeDueTogetherArePlannedInOneLogEntry() {
     // Its 16 closing partitions are due every 64 steps, which is twice in each round.
-    var fixture = new JobFixture(PadFormat.SEED, 16_384);
+    var fixture = new JobFixture(PadFormat.SEED, 25_600);
     fixture.logEntries.clear();
     var workload = new BlockWorkload(fixture);
     for (int round = 0; round < 8; round++) {
@@ -140,7 +140,7 @@ class JobSchedulingTest {
     fixture
         .listNodes(CLOSING_PROVIDER)
         .forEach(node -> node.setRejectedRequests(Request.GetSlots.class::isInstance));
-    workload.takeRoundsUntil(() -> fixture.directory.getJobs().size() == 1);
+    workload.takeRoundsUntil(() -> !fixture.directory.getJobs().isEmpty());
     PlannedJob job = fixture.directory.getJobs().getFirst();
     workload.takeRoundsUntil(
         () -> {

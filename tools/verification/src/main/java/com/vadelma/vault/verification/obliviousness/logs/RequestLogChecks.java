@@ -351,7 +351,7 @@ public final class RequestLogChecks {
         .slotCountsByMicros
         .forEach(
             (timeMicros, slotCount) -> {
-              if (SizeLadder.roundUp(slotCount) != slotCount) {
+              if (SizeLadder.roundUpSteps(slotCount) != slotCount) {
                 addViolation(
                     PUBLIC_SIZES, provider, timeMicros, "a round has " + slotCount + " slots");
               }
