@@ -50,6 +50,14 @@ final class RoundSizer {
   private int baseSteps;
   private int remainingTailRounds;
 
+  /**
+   * The blocks that would wait if every round had left. A provider can stall rounds, and a rise
+   * because of the blocks that then wait would show whether a chart was cached.
+   */
+  private long unstalledWaitingCount;
+
+  private long lastMissedCount;
+
   /** A new leader does not know the mean, so it assumes that the shard is busy. */
   private int delaysPerRound = 1;
 
@@ -106,9 +114,21 @@ final class RoundSizer {
     delayCount++;
     useNanos += Math.min(nowNanos - lastCallNanos, maxCallIntervalNanos);
     lastCallNanos = nowNanos;
-    if (waitingCount <= baseSteps) {
+    unstalledWaitingCount =
+        waitingCount > BURST_THRESHOLD
+            ? waitingCount
+            : Math.min(waitingCount, unstalledWaitingCount + missedCount - lastMissedCount);
+    lastMissedCount = missedCount;
+    if (unstalledWaitingCount <= baseSteps) {
       backlog.restart(missedCount);
     }
+    updateBaseSteps(missedCount);
+    int stepCount = selectSteps(waitingCount);
+    unstalledWaitingCount = Math.max(0, unstalledWaitingCount - stepCount);
+    return stepCount;
+  }
+
+  private void updateBaseSteps(long missedCount) {
     if (useNanos - period.startNanos >= periodNanos) {
       periodNanos = Math.min(2 * periodNanos, MAX_PERIOD_NANOS);
       baseSteps = period.computeSteps(missedCount);
@@ -123,6 +143,9 @@ final class RoundSizer {
       period.restart(missedCount);
       backlog.restart(missedCount);
     }
+  }
+
+  private int selectSteps(int waitingCount) {
     if (waitingCount > BURST_THRESHOLD && waitingCount > BURST_ROUNDS * baseSteps) {
       int burstSteps = 2 * Integer.highestOneBit(waitingCount / BURST_ROUNDS);
       remainingTailRounds = BURST_TAIL_ROUNDS;

@@ -77,9 +77,13 @@ final class BlockWorkload {
   }
 
   TakenRound takeRound(int... blocks) {
-    fixture.runUntil(() -> directory.getStepHeadroom() >= ROUND_STEPS);
+    return takeSteps(ROUND_STEPS, blocks);
+  }
+
+  TakenRound takeSteps(int stepCount, int... blocks) {
+    fixture.runUntil(() -> directory.getStepHeadroom() >= stepCount);
     byte[] seed = fixture.context.drawSeed(Command.SEED_BYTES);
-    var round = new Command.Round(seed, blocks.length, ROUND_STEPS, blocks);
+    var round = new Command.Round(seed, blocks.length, stepCount, blocks);
     return ((CommandResult.RoundTaken) fixture.commitCommand(round)).round();
   }
 

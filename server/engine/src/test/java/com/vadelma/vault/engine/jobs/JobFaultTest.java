@@ -36,6 +36,8 @@ class JobFaultTest {
   @BeforeEach
   void planOneClosingJob() {
     workload.storeRecords(0, 900);
+    // Otherwise a pad job would become due in the round of each closing job.
+    workload.takeSteps(BlockWorkload.ROUND_STEPS / 2);
     do {
       fixture.maxCompletedStep = Long.MAX_VALUE;
       fixture.finishAllJobs();

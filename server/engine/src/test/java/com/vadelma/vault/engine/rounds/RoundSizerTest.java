@@ -17,6 +17,7 @@ class RoundSizerTest {
   private long nowNanos;
   private long missedCount;
   private int waitingCount;
+  private boolean isStalled;
 
   /** Returns the reading steps of the next round delay, in which {@code count} blocks miss. */
   private int runDelay(int count) {
@@ -24,7 +25,7 @@ class RoundSizerTest {
     missedCount += count;
     waitingCount += count;
     int steps = sizer.computeReadingSteps(nowNanos, missedCount, waitingCount);
-    waitingCount = Math.max(0, waitingCount - steps);
+    waitingCount = Math.max(0, waitingCount - (isStalled ? 0 : steps));
     return steps;
   }
 
@@ -68,6 +69,23 @@ class RoundSizerTest {
     missedCount += 82;
 
     assertThat(runDelays(6000, 0)).isEqualTo(withoutChart.runDelays(6000, 0));
+  }
+
+  @Test
+  void chartDuringAStallDoesNotChangeTheRounds() {
+    var withoutChart = new RoundSizerTest();
+    runSeconds(31, 0);
+    withoutChart.runSeconds(31, 0);
+    waitingCount = 250;
+    missedCount += 250;
+    for (RoundSizerTest run : List.of(this, withoutChart)) {
+      run.isStalled = true;
+      run.runSeconds(3, 0);
+      run.isStalled = false;
+    }
+
+    assertThat(runDelays(6000, 0)).isEqualTo(withoutChart.runDelays(6000, 0));
+    assertThat(waitingCount).isZero();
   }
 
   @Test
