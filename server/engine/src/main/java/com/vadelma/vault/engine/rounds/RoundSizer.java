@@ -23,6 +23,14 @@ final class RoundSizer {
 
   private static final long BACKLOG_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * The steps fall early once an interval of this length has needed a quarter of them. Only rounds
+   * of 32 steps or more can, so the threshold is over 1,300 blocks, beside which a chart is small.
+   */
+  private static final long IDLE_NANOS = SECONDS.toNanos(2);
+
+  private static final int IDLE_DIVISOR = 4;
+
   /** A burst shows the rough number of waiting blocks, so it needs more than a chart has. */
   private static final int BURST_THRESHOLD = 256;
 
@@ -44,6 +52,8 @@ final class RoundSizer {
 
   /** The time in which every round has left blocks waiting. */
   private final Interval backlog = new Interval();
+
+  private final Interval idleCheck = new Interval();
 
   private final int maxDelaysPerRound;
   private final long maxCallIntervalNanos;
@@ -142,6 +152,16 @@ final class RoundSizer {
       periodNanos = MIN_PERIOD_NANOS;
       period.restart(missedCount);
       backlog.restart(missedCount);
+      idleCheck.restart(missedCount);
+    }
+    if (useNanos - idleCheck.startNanos >= IDLE_NANOS) {
+      int neededSteps = idleCheck.computeSteps(missedCount);
+      if (IDLE_DIVISOR * neededSteps <= baseSteps) {
+        baseSteps = 2 * neededSteps;
+        periodNanos = MIN_PERIOD_NANOS;
+        period.restart(missedCount);
+      }
+      idleCheck.restart(missedCount);
     }
   }
 

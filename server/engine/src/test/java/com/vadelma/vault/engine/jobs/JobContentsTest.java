@@ -29,10 +29,10 @@ class JobContentsTest {
   void blocksSurviveEvictionsCarriesAndSplits(PadFormat padFormat) {
     var fixture = new JobFixture(padFormat, 0);
     var workload = new BlockWorkload(fixture);
-    workload.storeRecords(0, 5000);
+    workload.storeRecords(0, 7000);
     workload.verifyAllBlocks();
     workload.storeRecords(1000, 2000);
-    workload.takeRoundsUntil(() -> fixture.directory.getStepCount() > 30_000);
+    workload.takeRoundsUntil(() -> fixture.directory.getStepCount() > 40_000);
     workload.verifyAllBlocks();
 
     List<JobSpecification> splits =

@@ -98,6 +98,17 @@ class RoundSizerTest {
   }
 
   @Test
+  void roundsShrinkSoonAfterALoadButNotWhenItHalves() {
+    runSeconds(61, 60);
+    assertThat(runDelays(6, 60)).containsOnly(80);
+    runSeconds(5, 30);
+    assertThat(runDelays(6, 30)).containsOnly(80);
+
+    runSeconds(4, 0);
+    assertThat(runDelays(6, 0)).containsOnly(16);
+  }
+
+  @Test
   void burstEndsWithEqualRoundsWhateverIsLeft() {
     runSeconds(31, 0);
     for (int blockCount : List.of(257, 383)) {
