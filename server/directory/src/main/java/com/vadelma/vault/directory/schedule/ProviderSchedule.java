@@ -80,7 +80,8 @@ final class ProviderSchedule {
    * Returns whether this cycle's job for {@code partition} is unplanned, and due by {@code clock}.
    */
   boolean isDue(Partition partition, long clock) {
-    return partition.firstBucket >= nextBucket && clock >= computeDueClock(cycles.getFirst(), partition);
+    return partition.firstBucket >= nextBucket
+        && clock >= computeDueClock(cycles.getFirst(), partition);
   }
 
   long getNextDeadline() {
@@ -149,7 +150,7 @@ final class ProviderSchedule {
       long dueClock =
           Math.min(
               getNextDueClock(), clock + maxPeriod * next.bucketCount / Addresses.BUCKET_COUNT);
-      start = dueClock - new Cycle(0, maxPeriod, 0).getDueClock(next);
+      start = dueClock - computeDueClock(new Cycle(0, maxPeriod, 0), next);
     }
     for (int index = 0; index < cycles.size(); index++) {
       Cycle cycle = cycles.get(index);

@@ -154,13 +154,13 @@ final class ArrayWrite implements ArrayStore.Transfer {
       StorageNode node = table.findNode(layout, column);
       long maxNanos =
           MAX_STRAGGLER_NANOS + PEER_LATENCY_MULTIPLE * columns.getMedianLatencyNanos(column);
-      // Otherwise each new write would wait for a silent node until its first request times out.
-      boolean isDown =
-          node == null
-              || node.hasRecentlyLostRequest(nowNanos)
-              || node.getBulkSilenceNanos(nowNanos) > maxNanos;
-      long limitNanos = isDown ? MAX_UNREACHABLE_STRAGGLER_NANOS : maxNanos;
-      table.schedule(limitNanos - straggledNanos[column], () -> abandonStraggler(column, nowNanos));
+      long delayNanos = MAX_UNREACHABLE_STRAGGLER_NANOS - straggledNanos[column];
+      if (node != null && !node.hasRecentlyLostRequest(nowNanos)) {
+        // The silence is that of all writes, or each new one would wait for the same hung node.
+        long waitedNanos = Math.max(straggledNanos[column], node.getPutSilenceNanos(nowNanos));
+        delayNanos = Math.max(delayNanos, maxNanos - waitedNanos);
+      }
+      table.schedule(delayNanos, () -> abandonStraggler(column, nowNanos));
     }
   }
 

@@ -55,7 +55,6 @@ public final class NodeProber {
   private static final class ProbeState {
     boolean isProbing;
     long lastProbeNanos;
-    boolean needsWriteProbe;
     boolean isProbingWrites;
     long lastWriteProbeNanos;
     Request.Put.Stream failedStream = Request.Put.Stream.DATA;
@@ -149,7 +148,7 @@ public final class NodeProber {
         if (nowNanos - state.lastProbeNanos >= UNREACHABLE_PERIOD_NANOS) {
           probeNodeOnce(node);
         }
-      } else if (state.needsWriteProbe) {
+      } else if (node.needsWriteProbe) {
         sendDueWriteProbe(node, state);
       } else if (nowNanos - node.lastReplyNanos > IDLE_PERIOD_NANOS
           && idleProbeCount++ < MAX_IDLE_PROBES_PER_TICK) {
@@ -187,7 +186,7 @@ public final class NodeProber {
   /** Each stream has its own queue at the node, so the probe uses the one that failed. */
   public void requestWriteProbe(StorageNode node, Request.Put.Stream stream) {
     ProbeState state = getState(node);
-    state.needsWriteProbe = true;
+    node.needsWriteProbe = true;
     state.failedStream = stream;
     if (node.isReachable) {
       sendDueWriteProbe(node, state);
@@ -220,7 +219,7 @@ public final class NodeProber {
             suspendWrites(node, "a write probe failed");
             return;
           }
-          state.needsWriteProbe = false;
+          node.needsWriteProbe = false;
           if (node.areWritesSuspended) {
             node.areWritesSuspended = false;
             table.reportHealthChange();

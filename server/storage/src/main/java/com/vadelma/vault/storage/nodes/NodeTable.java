@@ -291,8 +291,8 @@ public final class NodeTable {
       if (isInteractive && node.awaitedRequestCount++ == 0) {
         node.awaitedSinceNanos = sentNanos;
       }
-      if (!isInteractive && node.unansweredBulkCount++ == 0) {
-        node.bulkSilentSinceNanos = sentNanos;
+      if (!isInteractive && putStream != null && node.unansweredPutCount++ == 0) {
+        node.putSilentSinceNanos = sentNanos;
       }
       node.unansweredBulkBytes += isInteractive ? 0 : payloadBytes;
       timeoutNanos =
@@ -305,11 +305,11 @@ public final class NodeTable {
 
     /** A put that has timed out counts too, or a latency above the timeout would stay unknown. */
     private void recordBulkResponse(Response received) {
-      node.unansweredBulkCount--;
+      node.unansweredPutCount -= putStream == null ? 0 : 1;
       node.unansweredBulkBytes -= payloadBytes;
       long nowNanos = nanoTime();
-      if (received instanceof Response.Reply) {
-        node.bulkSilentSinceNanos = nowNanos;
+      if (received instanceof Response.Reply && putStream != null) {
+        node.putSilentSinceNanos = nowNanos;
       }
       if (received instanceof Response.Reply
           || (putStream != null && nowNanos - sentNanos >= BULK_TIMEOUT_NANOS)) {

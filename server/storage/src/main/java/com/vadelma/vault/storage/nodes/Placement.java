@@ -99,7 +99,7 @@ public final class Placement {
     if (!node.acceptsWrites() || node.isVerificationOverdue(table.nanoTime())) {
       return 2;
     }
-    return node.isLowOnSpace() || node.losesPieces() ? 1 : 0;
+    return node.isLowOnSpace() || node.losesPieces() || node.needsWriteProbe ? 1 : 0;
   }
 
   /** Returns the healthiest group's layout, or null if none has a verified write quorum. */

@@ -45,10 +45,15 @@ public final class StorageNode {
   /** Meaningless while the node is verified. */
   long unverifiedSinceNanos;
 
-  // The unanswered requests of TrafficClass.BULK, and since when no reply has come for them.
-  int unansweredBulkCount;
+  /** Whether it has missed a write, and has not stored a probe since. */
+  boolean needsWriteProbe;
+
   long unansweredBulkBytes;
-  long bulkSilentSinceNanos;
+
+  // The unanswered puts of TrafficClass.BULK, and since when no reply has come for them. A node
+  // whose disk hangs still answers gets from its page cache.
+  int unansweredPutCount;
+  long putSilentSinceNanos;
 
   final PeakLatency bulkLatency = new PeakLatency();
 
@@ -98,9 +103,9 @@ public final class StorageNode {
     return bulkLatency.getNanos(nowNanos);
   }
 
-  /** Returns for how long bulk requests have been waiting without any reply. */
-  public long getBulkSilenceNanos(long nowNanos) {
-    return unansweredBulkCount == 0 ? 0 : nowNanos - bulkSilentSinceNanos;
+  /** Returns for how long bulk puts have been waiting without a reply to any of them. */
+  public long getPutSilenceNanos(long nowNanos) {
+    return unansweredPutCount == 0 ? 0 : nowNanos - putSilentSinceNanos;
   }
 
   /** Returns whether the present incarnation's extents were compared with the directory. */
