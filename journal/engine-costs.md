@@ -80,3 +80,31 @@ Real clusters then ran four variants in rotation, three times each: 310,000 reco
 None was adopted. Fewer partitions save 4% of the bytes, but each job then takes twice as much of the lag, and misses wait for it.
 **The tail follows the disk's state, not the variant.** The only window in which a write took 0.3 ms had a p99 of 18 ms for fetches and 21 for stores. With 1.1 to 4.7 ms per write, at the same 400 MB/s, the store p99 was 58 or more.
 These windows follow the load's 26 GB closely, so they may still pay for its write-back on the host. That was not tested.
+
+## Fewer slots for each step
+
+A real cluster of 310,000 records took 0.65 to 0.68 steps per operation at any rate, and wrote 10.8 closing slots for each; a full shard writes 8.4.
+Sizes follow from a formula, so these rows are calculated, for N = 270,336, T = 7,040 and a lag of 3,520. The formula gave 10.88 where the engine counted 10.8.
+
+| Change, by itself | Slots per step, of 16.5 | Kept |
+| --- | --- | --- |
+| Closing partitions from sqrt(N)/10 instead of sqrt(N)/8: 32 for 64 here | -0.76 | Yes. This size is just above a doubling, so it gains most; a full shard keeps 256 and gains nothing. |
+| The pad providers' jobs take turns | 0 | Yes. It allows the row above. |
+| The exact Poisson tail instead of Bernstein's bound | -0.20, and -0.12 beside the first row | No; under 1% of the bytes. |
+| Levels every 4 and 16 cycles | -0.21, and a fifth less at level 2 | No. Returned slots then take 18 periods, and `ProviderLossTest` and `RefreshTest` missed their limits. |
+| `dummy_ratio` 2; 2.5 | -0.62; -0.99 | See [the comparison](one-machine-gate.md). |
+
+**Why fewer partitions had raised the fetch p99.** That experiment halved the pad partitions too. The three pad providers share a clock, so their jobs were due together, and took
+about two thirds of the lag. Jobs finish in order, so the closing jobs waited behind them. In turns, the largest delay is one level 2 job, which is less than before at every size.
+
+**Round sizes** now have eight values per power of two from 16 on. At 5,000 operations/s, 11.3 missed blocks per round needed 18 steps and got 20.
+They also fall after 2 s that need a quarter of them, instead of after up to 30 s.
+
+### Options that were not built
+
+| Option | Gain | Why not |
+| --- | --- | --- |
+| Write back first the dirty blocks whose record was not pinned when it was stored | In a model of the queues, 0.284 write-backs per operation fall to 0.260, or to 0.237 with twice the retained log. That is 4 and 7% of the steps. | A checkpoint restores dirty blocks from one cursor per log extent. With two, a reused block number can be restored as dirty after its write-back. The longer log also lengthens a cold refill. |
+| Arrays as XOR retrieval tables, whose dummy slots take no space | About 17% of the slots | Three reads for each slot, and the nodes' reads limit separate machines. |
+| Cover reads of live slots at level 2, with a second read that hides the repetition | 6% | It doubles that level's reads. |
+| Rebuild a partition when its dummy slots run out | None | Separate bounds for blocks and reads need more slack than the joint one. |

@@ -43,3 +43,19 @@ With a seventh machine, service continues.
 
 - A connection refuses requests above 16 MiB of unsent bytes, which eight unpaced jobs on one worker thread can reach. A failed array now logs its last failed put, and no run has shown this cause.
 - Gets of rounds and puts of log batches keep 1.2 s, since their clients time out after 1.5 s.
+
+## A node whose puts hang
+
+The paged engine's test of tail latencies, ported with its limits, has 5,000 records at 6,560 operations/s. So its lag is about 0.3 s, where a full shard has 4.5 s.
+
+| Fault for 5 s, with 8 nodes per provider | Before: refused; fetch p99, ms | After |
+| --- | --- | --- |
+| One node answers no put | 821; 945 | 0; 40 |
+| One silent node at each provider | 0; 589 | 0; 454 |
+| Both | 7,229 | 7,532; still open |
+
+A node's silence counted all bulk requests, so its replies to gets made each write wait the whole 750 ms again. It now counts puts alone, and is subtracted from the wait.
+A node that has missed a write also gets no new array until it has stored a probe. The two changes were not measured separately, and other changes of the same day are in the second column.
+
+A limit of 250 ms for jobs that requests wait for was rejected. The jobs that create a shard are unpaced too, and cold nodes would lose their columns.
+With two such nodes a write lacks its quorum, and waits for the put's timeout of 3.5 s. Only the leader knows whether spares exist, and its probes show no fault at a node that answers them.

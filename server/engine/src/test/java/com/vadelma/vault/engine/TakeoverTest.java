@@ -83,12 +83,13 @@ class TakeoverTest {
     fixture.restartFromCheckpoint();
     fixture.submit(createFetch(0));
     fixture.runUntil(() -> fixture.shard.getWarmState().getMark().step() > 0);
+    long lastDelayedId = fixture.shard.getDirectory().getJobs().getLast().id();
 
     fixture.scheduler.advanceTime(Duration.ofMillis(400));
     assertThat(fixture.shard.getWarmState().isCatchingUp()).isTrue();
 
-    fixture.scheduler.advanceTime(Duration.ofMillis(200));
-    assertThat(fixture.shard.getWarmState().isCatchingUp()).isFalse();
+    fixture.runUntil(() -> !fixture.shard.getWarmState().isCatchingUp());
+    assertThat(fixture.shard.getDirectory().getJobs().getFirst().id()).isEqualTo(lastDelayedId + 1);
     assertThat(fixture.shard.getDirectory().getJobs()).as("later jobs").isNotEmpty();
   }
 
