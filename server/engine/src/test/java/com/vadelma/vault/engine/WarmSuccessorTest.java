@@ -321,12 +321,15 @@ class WarmSuccessorTest {
   @Test
   void useThatArrivesAfterItsBlockNumberWasReusedIsNotApplied() {
     cacheFirstRecords(100);
-    WarmState.Update update = successor.takeUpdate();
+    var updates = new ArrayList<>(List.of(successor.takeUpdate()));
+    while (updates.getLast().hasBacklog()) {
+      updates.add(successor.takeUpdate());
+    }
     fixture.storeRecords(0, 100, 3);
     waitUntilIdle();
     assertThat(fixture.shard.getWarmState().getCache().getPinnedCount()).isZero();
 
-    assertThat(successor.deliverUpdate(update)).isCompleted();
+    updates.forEach(update -> assertThat(successor.deliverUpdate(update)).isCompleted());
 
     checkCopy();
     successor.swapRoles();
