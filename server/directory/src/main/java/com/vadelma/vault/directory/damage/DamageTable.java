@@ -33,12 +33,6 @@ public final class DamageTable {
   /** A provider has up to three current arrays per closing partition, and fewer retired ones. */
   private static final int EXTENTS_PER_PARTITION = 6;
 
-  /**
-   * The eviction periods for which a returned slot is kept, whether or not it is real. A closing
-   * job carries every block within 12, so its deletion does not show whether a block needed it.
-   */
-  private static final int RETURNED_PERIOD_COUNT = 14;
-
   private static final List<MissingSlotReference> LOST_BLOCK_REFERENCES =
       List.of(new MissingSlotReference(new SlotId(-1, 0, 0), 0));
 
@@ -174,14 +168,17 @@ public final class DamageTable {
     }
   }
 
-  /** Marks those of {@code ranks} that are missing as returned; returns whether there were any. */
-  public boolean returnSlots(long counter, int provider, int[] ranks, long stepCount) {
+  /**
+   * Marks those of {@code ranks} that are missing as returned, and returns whether there were any.
+   * They are kept until the window starts after {@code dropStep}.
+   */
+  public boolean returnSlots(long counter, int provider, int[] ranks, long dropStep) {
     ExtentDamage damage = damageByKey.get(computeKey(counter, provider));
     boolean hasReturned = false;
     for (int rank : ranks) {
       if (damage != null && damage.findState(rank) == MISSING) {
         damage.setState(rank, RETURNED);
-        damage.returnStep = stepCount;
+        damage.dropStep = Math.max(damage.dropStep, dropStep);
         damage.hasRefreshStarted = false;
         hasReturned = true;
       }
@@ -261,7 +258,7 @@ public final class DamageTable {
   }
 
   /** Drops the references of steps before the window, and the slots that are no longer needed. */
-  public void dropReturnedSlots(long windowStart, long evictionPeriod, boolean isRefreshing) {
+  public void dropReturnedSlots(long windowStart, boolean isRefreshing) {
     for (; firstStep < windowStart && stepReferences.getOwnerCount() > 0; firstStep++) {
       if (!listStepReferences(firstStep).isEmpty()) {
         setStepReferences(firstStep, List.of());
@@ -272,7 +269,7 @@ public final class DamageTable {
       maxAbandonedBlockCount = 0;
     }
     for (ExtentDamage damage : damageByKey.values()) {
-      if (windowStart > damage.returnStep + RETURNED_PERIOD_COUNT * evictionPeriod
+      if (windowStart > damage.dropStep
           || (damage.hasRefreshStarted && !isRefreshing)) {
         damage.dropUnreferencedReturnedSlots();
       }

@@ -22,10 +22,10 @@ final class ExtentDamage {
   final long counter;
   final int provider;
 
-  /** The step count when a slot last returned. */
-  long returnStep;
+  /** The returned slots are kept until the window starts after this step. */
+  long dropStep;
 
-  /** Whether a refresh has started since then. */
+  /** Whether a refresh has started since a slot last returned. */
   boolean hasRefreshStarted;
 
   /** Whether the extent would have been released without its damage. */
@@ -131,7 +131,7 @@ final class ExtentDamage {
 
   Snapshot createSnapshot() {
     long[] header = {
-      counter, provider, isLog ? 1 : 0, returnStep, hasRefreshStarted ? 1 : 0, isSuperseded ? 1 : 0
+      counter, provider, isLog ? 1 : 0, dropStep, hasRefreshStarted ? 1 : 0, isSuperseded ? 1 : 0
     };
     List<long[]> bitmaps = ranksByState.values().stream().map(BitSet::toLongArray).toList();
     return output -> {
@@ -145,7 +145,7 @@ final class ExtentDamage {
   static ExtentDamage readFrom(DataInputStream input) throws IOException {
     long[] header = Streams.readLongs(input);
     var damage = new ExtentDamage(header[0], (int) header[1], header[2] != 0);
-    damage.returnStep = header[3];
+    damage.dropStep = header[3];
     damage.hasRefreshStarted = header[4] != 0;
     damage.isSuperseded = header[5] != 0;
     for (SlotState state : SlotState.values()) {

@@ -123,6 +123,11 @@ public final class JobSchedule {
     return Math.clamp(headroom, 0, Integer.MAX_VALUE);
   }
 
+  /** Returns a step by which jobs have consumed every closing array that is planned by now. */
+  public long getLastClosingDeadline() {
+    return schedules.getFirst().getLastDeadline();
+  }
+
   /** Returns a bound on the stash of any partition, which follows from the window's length. */
   public int computeEvictionBound() {
     int bucketCount =

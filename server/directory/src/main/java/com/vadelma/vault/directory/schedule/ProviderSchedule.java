@@ -97,6 +97,12 @@ final class ProviderSchedule {
         && getNextPartition().bucketCount > sizes.getTargetBucketCount(isClosing);
   }
 
+  /** Returns the last deadline of the cycles for which an array has been sized, or 0. */
+  long getLastDeadline() {
+    Cycle last = cycles.isEmpty() ? new Cycle(0, 0, 0) : cycles.getLast();
+    return last.start() + last.period() + last.lag();
+  }
+
   void advanceCursor() {
     nextBucket = getNextPartition().getEndBucket() % Addresses.BUCKET_COUNT;
     if (nextBucket == 0) {

@@ -24,6 +24,12 @@ final class DamageApplier {
   /** The mean for which a finish is padded. A logged block can span two cells. */
   private static final long REFERENCES_PER_BLOCK = 2;
 
+  /**
+   * The eviction periods for which a returned slot is kept, whether or not it is real. A closing
+   * job carries every block within 12, so its deletion does not show whether a block needed it.
+   */
+  private static final long RETURNED_PERIOD_COUNT = 14;
+
   private DamageApplier() {}
 
   static boolean applySetDamage(Tables tables, Command.SetDamage command) {
@@ -37,7 +43,7 @@ final class DamageApplier {
       return false;
     }
     if (command.state() == SlotState.RETURNED) {
-      return tables.damage.returnSlots(counter, provider, ranks, tables.window.getStepCount());
+      return tables.damage.returnSlots(counter, provider, ranks, computeDropStep(tables));
     }
     if (command.state() != SlotState.MISSING) {
       return false;
@@ -51,6 +57,13 @@ final class DamageApplier {
     tables.damage.addMissingSlots(
         counter, provider, tables.arrays.findStoredArray(counter) == null, ranks);
     return true;
+  }
+
+  /** Cycles keep their periods when the eviction period changes, so both bounds are needed. */
+  private static long computeDropStep(Tables tables) {
+    return Math.max(
+        tables.window.getStepCount() + RETURNED_PERIOD_COUNT * tables.sizes.getEvictionPeriod(),
+        tables.jobs.getLastClosingDeadline());
   }
 
   static int getMaxKeptExtentCount(Tables tables) {

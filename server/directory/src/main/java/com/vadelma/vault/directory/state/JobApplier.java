@@ -92,7 +92,7 @@ final class JobApplier {
     long windowStart = tables.jobs.finishOldestJob(finish.layouts());
     DamageApplier.updateReferences(tables, job, outputs, finish.damage());
     tables.damage.dropReturnedSlots(
-        windowStart, tables.sizes.getEvictionPeriod(), tables.jobs.isRefreshing());
+        windowStart, tables.jobs.isRefreshing());
     tables.window.advanceStart(windowStart, tables.listener::onBlockUnpinned);
     tables.releaseExtents();
     return CommandResult.APPLIED;

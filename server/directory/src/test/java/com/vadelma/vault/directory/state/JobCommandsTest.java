@@ -266,6 +266,32 @@ class JobCommandsTest {
   }
 
   @Test
+  void returnedSlotOutlivesAllClosingArraysAlthoughThePeriodShrinks() {
+    driver.cacheFraction = 0.2;
+    driver.createShard(0, 1 << 16);
+    takeSteps(directory.getEvictionPeriod());
+    assertThat(directory.getEvictionPeriod()).isGreaterThan(4 * 1024);
+    SlotId slot = directory.getSlotId(driver.takeRound(1, 1).getAddress(0, 3));
+    setDamage(slot, SlotState.MISSING);
+    setDamage(slot, SlotState.RETURNED);
+    var closingCounters = new ArrayList<Long>();
+    directory.forEachArray(
+        array -> {
+          if (array.provider() == 0) {
+            closingCounters.add(array.name().counter());
+          }
+        });
+
+    driver.cacheFraction = 0.001;
+    while (!directory.getDamage().listExtents().isEmpty()) {
+      takeSteps(1024);
+    }
+
+    assertThat(directory.getEvictionPeriod()).isEqualTo(1024);
+    assertThat(closingCounters).allMatch(counter -> directory.findArray(counter) == null);
+  }
+
+  @Test
   void blockThatLacksAnAbandonedLogCellStaysUnreadable() {
     driver.createShard(0, 0);
     driver.storeRecord(TAG, 100);
