@@ -67,6 +67,15 @@ On a full shard that loss has up to 25 million slots, and gives each of 9.7 mill
 The cost: a provider that withholds everything for a minute used to stall the shard, which was whole at once afterwards. Now its arrays are replaced with zeros meanwhile, and the records return in
 batches. On a full shard that is 64 batches or more, of 8 minutes each at 13,125 operations/s. The guarantee that lost records can be overwritten leaves no choice without an operator's switch.
 
+## Later fixes
+
+| Finding | Chosen | Rejected, and why |
+| --- | --- | --- |
+| `abandon-slots` was refused only while a full batch was in the table. It passed between two batches, and while a new leader marked the returned slots as missing. | It is refused until this leader has read every damaged extent since any slot last returned. Extents without such a read are retried first. A read that stays unanswered for 16 s counts as one without a return. | To wait for silent reads: a dead node cannot be drained before its kept arrays are abandoned. |
+| A returned slot was dropped after 14 of the present periods, but cycles keep the period for which their arrays were sized. After the period shrank, only a live slot was kept longer. | The drop step is fixed at the return: the later of 14 periods and the last deadline of those cycles. | Only the 14 periods at the return: the period may have shrunk just before. |
+
+A provider that restores its data less than one retry, which is up to 16 s, before the operator's command is not noticed.
+
 ## What remains
 
 - If a pad provider lists what it no longer serves, a store whose block is evicted before a round meets the loss is lost with the older records.

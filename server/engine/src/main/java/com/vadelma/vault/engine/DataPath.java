@@ -137,6 +137,10 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     return monitor;
   }
 
+  boolean maySlotsReturn() {
+    return damage.maySlotsReturn();
+  }
+
   long getReturnedSlotCount() {
     return damage.getReturnedSlotCount();
   }

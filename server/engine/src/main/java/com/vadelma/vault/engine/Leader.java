@@ -205,6 +205,10 @@ final class Leader implements RecordImporter {
     finishedTransferCount++;
   }
 
+  boolean maySlotsReturn() {
+    return dataPath != null && dataPath.maySlotsReturn();
+  }
+
   boolean tryAbandonMissingSlots(LongConsumer onApplied) {
     if (phase != Phase.SERVING || storage.hasFoundUnknownExtent()) {
       return false;

@@ -10,7 +10,6 @@ import com.vadelma.vault.directory.codec.LogEntryCodec;
 import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.backup.BackedUpState;
-import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.failover.CacheReplicator;
 import com.vadelma.vault.engine.split.SplitCodec;
 import com.vadelma.vault.engine.split.SplitReply;
@@ -190,12 +189,12 @@ public final class ObliviousShard implements Shard {
         .scheduler()
         .execute(
             () -> {
-              if (DamageTracker.hasReturnBacklog(directory)) {
+              if (leader != null && leader.maySlotsReturn()) {
                 slotCount.completeExceptionally(
                     new IllegalStateException(
                         "the missing slots of shard "
                             + environment.shard()
-                            + " are returning; try again when they have"));
+                            + " may still return; try again in a minute"));
               } else if (leader == null || !leader.tryAbandonMissingSlots(slotCount::complete)) {
                 slotCount.completeExceptionally(
                     new IllegalStateException(

@@ -1,5 +1,8 @@
 package com.vadelma.vault.engine;
 
+import com.vadelma.vault.protocol.Label;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Predicate;
 import static com.vadelma.vault.engine.ShardFixture.checkBody;
 import static com.vadelma.vault.engine.ShardFixture.computeTag;
 import static com.vadelma.vault.engine.ShardFixture.createFetch;
@@ -265,10 +268,12 @@ class DamagedSlotTest {
     checkRepairByJobs(slot);
   }
 
-  @Test
-  void readsWaitAtTheLimitsAndNoRecordIsLost() {
+  /** With every third item missing, about a fifth of the slots are beyond reconstruction. */
+  @ParameterizedTest(name = "one in {0} items is missing")
+  @ValueSource(ints = {1, 3})
+  void readsWaitAtTheLimitsAndNoRecordIsLost(int itemsPerMissingItem) {
     createStoredShard(PadFormat.SEED);
-    setItemsMissing(true);
+    setMissingItems(label -> label.low() % itemsPerMissingItem == 0);
     fixture.restartFromCheckpoint();
     for (int second = 0; second < 20; second++) {
       fixture.submit(createFetch(-1));
@@ -279,20 +284,21 @@ class DamagedSlotTest {
     assertThat(damage.countKeptExtents())
         .isBetween(damage.getMaxKeptExtentCount() - 8, damage.getMaxKeptExtentCount());
     assertThat(fixture.execute(createFetch(1))).isInstanceOf(Outcome.Refused.class);
-    setItemsMissing(false);
-    runRoundsUntil(() -> getDirectory().getDamage().countSlots(SlotState.MISSING) == 0);
+    setMissingItems(_ -> false);
+    // The slots return in batches, and each has the timeout.
+    while (damage.countSlots(SlotState.MISSING) > 0) {
+      long nextCount = Math.max(0, damage.countSlots(SlotState.MISSING) - 16_000);
+      runRoundsUntil(() -> damage.countSlots(SlotState.MISSING) <= nextCount);
+    }
     fixture.scheduler.advanceTime(Duration.ofSeconds(35));
 
     fixture.checkAllRecords();
   }
 
-  /** Affects new arrays too. About a fifth of the slots are beyond reconstruction. */
-  private void setItemsMissing(boolean isMissing) {
+  /** Affects new arrays too. */
+  private void setMissingItems(Predicate<Label> condition) {
     for (var member : fixture.membership.listActiveNodes(getDirectory().getProviderOfTier(0))) {
-      fixture
-          .providers
-          .getNode(member.id())
-          .setMissingItems(label -> isMissing && label.low() % 3 == 0);
+      fixture.providers.getNode(member.id()).setMissingItems(condition);
     }
   }
 

@@ -164,6 +164,7 @@ class ProviderLossTest {
     runRoundsUntil(() -> getDamage().countSlots(SlotState.RETURNED) >= 16_384);
     assertThat(getDamage().countSlots(SlotState.RETURNED)).isLessThan(missingCount);
     assertThat(abandonMissingSlots()).isCompletedExceptionally();
+    attemptAbandonmentPeriodically();
     fixture.restartFromCheckpoint();
     // The load leaves three batches of slots or, with one more retained log extent, four.
     int extraBatchCount = missingCount > 3 * 16_384 ? 1 : 0;
@@ -172,6 +173,26 @@ class ProviderLossTest {
     fixture.restartFromCheckpoint();
     fixture.checkAllRecords();
     assertThat(fixture.getStatus().quarantinedPages()).isZero();
+  }
+
+  /** The attempts also fall between two batches, and into the start of a new leader. */
+  private void attemptAbandonmentPeriodically() {
+    var _ = fixture.shard.abandonMissingSlots();
+    fixture.scheduler.schedule(5_000_000, this::attemptAbandonmentPeriodically);
+  }
+
+  @Test
+  void slotsOfSilentNodesCanBeAbandoned() {
+    loadShardAndWipeProvider(1);
+    listUnreadableIds();
+    listNodes(1).forEach(node -> node.setRejectedRequests(Request.GetSlots.class::isInstance));
+    fixture.restartFromCheckpoint();
+    fixture.scheduler.advanceTime(Duration.ofSeconds(5));
+    assertThat(abandonMissingSlots()).isCompletedExceptionally();
+
+    fixture.scheduler.advanceTime(Duration.ofSeconds(20));
+
+    assertThat(abandonMissingSlots()).isCompleted();
   }
 
   private CompletableFuture<Long> abandonMissingSlots() {

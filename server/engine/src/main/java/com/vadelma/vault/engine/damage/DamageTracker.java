@@ -181,17 +181,13 @@ public final class DamageTracker {
   }
 
   private boolean hasRoomForCorrection() {
-    return correctionsBySlot.size() < computeMaxReturnedCount(directory);
+    return correctionsBySlot.size()
+        < Math.max(MIN_RETURNED_SLOTS, directory.getPublicBlockCount() / BLOCKS_PER_RETURNED_SLOT);
   }
 
-  private static int computeMaxReturnedCount(ShardDirectory directory) {
-    return Math.max(MIN_RETURNED_SLOTS, directory.getPublicBlockCount() / BLOCKS_PER_RETURNED_SLOT);
-  }
-
-  /** Returns whether missing slots may be readable, and only wait for their batch. */
-  public static boolean hasReturnBacklog(ShardDirectory directory) {
-    return directory.getDamage().countSlots(SlotState.RETURNED)
-        >= computeMaxReturnedCount(directory);
+  /** Returns whether missing slots may be readable, and only wait for their retry or batch. */
+  public boolean maySlotsReturn() {
+    return !retrier.hasRetriedAllSources();
   }
 
   private void onSlotReturned(SlotId slot, byte[] correction) {

@@ -1,5 +1,9 @@
 package com.vadelma.vault.engine.damage;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import static com.vadelma.vault.directory.extents.StoredArray.SHARE_BYTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,6 +35,10 @@ import java.util.function.BooleanSupplier;
 final class SlotRetrier {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final int MAX_BACKOFF_TICKS = 16;
+
+  /** A read that returns no slot for this long counts as failed, since its nodes may be gone. */
+  private static final long READ_TIMEOUT_NANOS = MAX_BACKOFF_TICKS * TICK_NANOS;
+
   private static final int MAX_EXTENTS_PER_RETRY = 64;
   private static final int MAX_SLOTS_PER_READ = 1024;
   private static final byte[] ZERO_VALUE = new byte[SHARE_BYTES];
@@ -44,6 +52,10 @@ final class SlotRetrier {
   /** Each has its own read, since one whose nodes are silent must not delay the others. */
   private final Set<Source> readingSources = new HashSet<>();
 
+  /** The start of each source's first read since any slot last returned. */
+  private final Map<Source, Long> retryNanosBySource = new HashMap<>();
+
+  private boolean isStarted;
   private int backoffTicks = 1;
   private int elapsedTicks;
 
@@ -67,6 +79,7 @@ final class SlotRetrier {
 
   /** Retries at once, and then periodically. {@code onTick} shares the timer. */
   void start(Runnable onTick) {
+    isStarted = true;
     retrySlots();
     context.schedulePeriodically(
         TICK_NANOS,
@@ -84,15 +97,37 @@ final class SlotRetrier {
     backoffTicks = 1;
   }
 
+  /** Returns whether every source with a missing slot has been read since a slot last returned. */
+  boolean hasRetriedAllSources() {
+    return isStarted && listMissingSources().stream().allMatch(this::isRetried);
+  }
+
+  private boolean isRetried(Source source) {
+    Long retryNanos = retryNanosBySource.get(source);
+    return retryNanos != null
+        && (!readingSources.contains(source)
+            || context.nanoTime() - retryNanos > READ_TIMEOUT_NANOS);
+  }
+
+  private List<Source> listMissingSources() {
+    return context.directory.getDamage().listExtents().stream()
+        .filter(extent -> extent.missingCount() > 0)
+        .map(extent -> new Source(extent.counter(), extent.provider()))
+        .toList();
+  }
+
   private void retrySlots() {
-    var sources = new ArrayList<Source>();
-    for (DamagedExtent extent : context.directory.getDamage().listExtents()) {
-      var source = new Source(extent.counter(), extent.provider());
-      if (extent.missingCount() > 0 && !readingSources.contains(source)) {
-        sources.add(source);
-      }
-    }
+    var sources = new ArrayList<>(listMissingSources());
+    retryNanosBySource.keySet().retainAll(new HashSet<>(sources));
+    // A read whose nodes stay silent stands for the retries that it prevents.
+    readingSources.forEach(source -> retryNanosBySource.putIfAbsent(source, context.nanoTime()));
+    sources.removeIf(readingSources::contains);
     Collections.shuffle(sources, context.random);
+    sources.sort(Comparator.comparing(retryNanosBySource::containsKey));
+    if (sources.size() > MAX_EXTENTS_PER_RETRY
+        && !retryNanosBySource.containsKey(sources.get(MAX_EXTENTS_PER_RETRY))) {
+      resetBackoff();
+    }
     for (Source source : sources.subList(0, Math.min(sources.size(), MAX_EXTENTS_PER_RETRY))) {
       readingSources.add(source);
       context.execute(() -> readSource(source, new BitSet()));
@@ -111,6 +146,7 @@ final class SlotRetrier {
       readingSources.remove(source);
       return;
     }
+    retryNanosBySource.putIfAbsent(source, context.nanoTime());
     StoredArray array = context.directory.findArray(source.counter());
     RetainedLog log = context.directory.findRetainedLog(source.counter());
     if (array != null) {
@@ -171,6 +207,7 @@ final class SlotRetrier {
   }
 
   private void acceptValue(SlotId slot, byte[] buffer, int offset, int valueBytes) {
+    retryNanosBySource.clear();
     byte[] correction = new byte[SHARE_BYTES];
     expander.xorShare(buffer, offset, valueBytes, correction, 0, SHARE_BYTES);
     // A seed of zeros does not stand for a share of zeros.
