@@ -42,6 +42,8 @@ A full shard's backup and recovery were not timed.
   provider ever held a marker. Each provider's highest marker now counts, and the closing provider gets one while an earlier batch is unproven.
 - **One forging node made a large batch unreadable.** The reader tried each item's copies separately, up to 4,096 combinations, and a batch of 600 KB has over 30 items. It now chooses one node per provider.
   I found it by reading, and `BackupLogTest` reproduced it.
+- **While a provider stalled the rounds, each delete was a batch of its own.** A shard in use now commits a command of one byte at every tick, whenever it would admit a delete, so every tick has a batch.
+  To do that only after a tick without a round would expose the first tick of each stall. An empty batch would need a position, and so a new format. An idle shard still writes nothing.
 - **A test of lost pads passed without the check that it was for,** because its restarts also made the nodes unverified. It now loses the pads without a restart.
 
 Of 32 mutations, 30 fail a test, and one makes a test run past its timeout. The last lets a full backup's markers become garbage once their segment is closed. Each way to close it that I could

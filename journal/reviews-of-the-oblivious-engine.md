@@ -15,19 +15,19 @@ They ran nothing. The simulation and the leakage suite had found none of these.
 | A local conversion wrote `VERSION` before it refused a split, so the earlier release could not finish that split. | `ConversionRefusalTest` |
 | Removing the node with the highest id after an abandoned attempt blocked `convert` and `abort`. | `ConversionRefusalTest` |
 | A cold leader read log extents that only their damage keeps, so one silent node stopped all jobs. | `ProviderLossTest` |
+| A repeated delete with an expiring key was answered without the backup's proof. | `BackupTest` |
+| The guard of `abandon-slots` [passed between two batches](damaged-slots.md#later-fixes) of returning slots, and after a change of leader. | `ProviderLossTest` |
+| A returned slot [was dropped too early](damaged-slots.md#later-fixes) after the period shrank, so its array's deletion showed whether it was live. | `JobCommandsTest` |
+| While rounds stalled, [a delete was a backup batch of its own](oblivious-backup.md#what-failed). | `BackupTest` |
 
 ## Open, and without tests
 
 | Area | Finding | Proposed fix |
 | --- | --- | --- |
-| Deletes | A repetition with an expiring key is answered without waiting for the backup's proof. | Wait as the first attempt does. |
-| Damage | The guard of `abandon-slots` passes between two batches of returning slots, and after a change of leader. | Refuse until every source has been read without a return. |
-| Leakage | A returned slot is dropped after 14 current periods, but cycles keep an earlier, longer period. The array's deletion then shows whether it was live. | Fix the drop step when the slot returns. |
-| | After `recover`, cover reads repeat the lost ones in order, which separates real slots from unused ones. | Take no reading step before the refresh has ended, or draw unused ranks from the seed. |
+| Leakage | After `recover`, cover reads repeat the lost ones in order, which separates real slots from unused ones. | Take no reading step before the refresh has ended, or draw unused ranks from the seed. |
 | | Bursts and uploads pad their parts, not their totals. | Pad the total to the ladder. |
 | | Write-only steps follow the exact count of dirty blocks, which overwrites lower. | Use logged cells, as a split's child does. |
 | | The backlog of rounds grows while a provider stalls them. | Track an ideal queue. |
-| | While rounds stall, a delete is a backup batch of its own. | Send a batch at every tick. |
 | | Stores that `disk_full` refuses have no log batch. | Log them as cover. |
 | | Bulk fetches and stores share one credit. | Separate the credits. |
 
@@ -35,8 +35,5 @@ They ran nothing. The simulation and the leakage suite had found none of these.
 
 A fifth reader compared every changed test. No assertion for the paged engine is weaker. These must be restored before the default changes:
 
-- A quarter of the simulation's seeds exceed the cache, instead of half. Scattered permanent damage is in a third of the seeds that lose data, instead of all.
-- `SLOT_READ_FOLLOWS_COMMIT` admits a read after any `SetDamage` of one rank. `WRITE_FOLLOWS_CONTACT` is off in the simulation of splits.
-- `DamagedSlotTest` withholds a third of the items at the limit, instead of all.
 - `SpaceReturnTest` lacks the two minutes of `ShrinkingStoreTest`. Two acceptance tests have only replacements in memory, two have 4 to 10 times the capacity, and the check of PostgreSQL's row lengths passes without rows.
 - CI runs neither the four scenarios of slow gateways, nor `ArrayErasureTest`, nor a split of a real cluster.

@@ -5,6 +5,8 @@ import static com.vadelma.vault.engine.ShardFixture.createStore;
 import static com.vadelma.vault.engine.ShardFixture.generateBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -54,6 +56,27 @@ class BackupTest {
 
     markerProviders.add(1);
     assertThat(fixture.execute(BackupFixture.createDelete(1))).isInstanceOf(Outcome.Deleted.class);
+  }
+
+  @Test
+  void repeatedDeleteWithAnExpiringKeyWaitsForTheProof() {
+    fixture.storeRecords(0, 1, 1);
+    backup.advanceMillis(1000);
+    var key = new IdempotencyKey(1, 2, 3);
+    var delete = new Operation.Delete(ShardFixture.computeTag(0), Precondition.NONE, key);
+    long[] markerNanos = {2_500_000_000L};
+    fixture.providers.setLatency(
+        (_, request) -> BackupFixture.isMarker(request) ? markerNanos[0] : 1_000_000);
+    assertThat(fixture.execute(delete)).isEqualTo(new Outcome.Unknown());
+    while (fixture.shard.getDirectory().findExpiringResult(key) == null) {
+      backup.advanceMillis(1000);
+    }
+
+    assertThat(fixture.execute(delete)).isInstanceOf(Outcome.Refused.class);
+
+    markerNanos[0] = 1_000_000;
+    backup.fetchFor(10_000);
+    assertThat(fixture.execute(delete)).isInstanceOf(Outcome.Deleted.class);
   }
 
   @Test
@@ -166,16 +189,22 @@ class BackupTest {
     fixture.checkAllRecords();
   }
 
-  @Test
-  void deletesAndHitsCauseTheSameBackupTraffic() {
-    List<String> ofHits = recordBackupPuts(_ -> createFetch(0));
-    assertThat(ofHits).hasSizeGreaterThan(400);
-    assertThat(recordBackupPuts(BackupFixture::createDelete)).isEqualTo(ofHits);
+  @ParameterizedTest(name = "rounds stall: {0}")
+  @ValueSource(booleans = {false, true})
+  void deletesAndHitsCauseTheSameBackupTraffic(boolean stallsRounds) {
+    List<String> ofDeletes = recordBackupPuts(stallsRounds, BackupFixture::createDelete);
+    assertThat(recordBackupPuts(stallsRounds, _ -> createFetch(0)))
+        .isEqualTo(ofDeletes)
+        .hasSizeGreaterThan(400);
   }
 
-  private static List<String> recordBackupPuts(IntFunction<Operation> operations) {
+  private static List<String> recordBackupPuts(
+      boolean stallsRounds, IntFunction<Operation> operations) {
     var other = new BackupFixture();
     other.fixture.storeRecords(0, 10, 1);
+    for (MemoryNode node : other.listNodes(0)) {
+      node.setRejectedRequests(request -> stallsRounds && request instanceof Request.GetSlots);
+    }
     other.advanceMillis(1000);
     var puts = new ArrayList<String>();
     other.fixture.providers.setRequestListener(

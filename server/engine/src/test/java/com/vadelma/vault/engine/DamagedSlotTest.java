@@ -1,8 +1,5 @@
 package com.vadelma.vault.engine;
 
-import com.vadelma.vault.protocol.Label;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Predicate;
 import static com.vadelma.vault.engine.ShardFixture.checkBody;
 import static com.vadelma.vault.engine.ShardFixture.computeTag;
 import static com.vadelma.vault.engine.ShardFixture.createFetch;
@@ -19,6 +16,7 @@ import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
@@ -29,11 +27,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamagedSlotTest {
   private static final int RECORD_COUNT = 1500;

@@ -204,6 +204,9 @@ class BackupLogTest implements BackupHost {
   }
 
   @Override
+  public void proposeCover() {}
+
+  @Override
   public void proposeConfirmation(Confirmation confirmation, Runnable onApplied) {
     fixture.scheduler.execute(
         () -> {

@@ -47,6 +47,7 @@ public final class LogEntryCodec {
   private static final int SET_DAMAGE = 13;
   private static final int START_REPAIR = 14;
   private static final int ABANDON_DAMAGE = 15;
+  private static final int COVER_BACKUP = 16;
   private static final int ADVANCE_HANDOVER = 32;
   private static final int ACTIVATE_SHARD = 33;
   private static final int IMPORT_RESULT = 34;
@@ -134,6 +135,7 @@ public final class LogEntryCodec {
               Command.AbandonDamage _,
               Command.StartRefresh _,
               Command.ConfirmBackup _,
+              Command.CoverBackup _,
               Command.SplitCommand _ ->
               0;
         };
@@ -188,6 +190,7 @@ public final class LogEntryCodec {
         DamageCodec.writeSetDamage(output, damage);
       }
       case Command.AbandonDamage _ -> output.writeByte(ABANDON_DAMAGE);
+      case Command.CoverBackup _ -> output.writeByte(COVER_BACKUP);
       case Command.Create create -> {
         output.writeByte(CREATE);
         output.writeNumber(create.closingProvider());
@@ -302,6 +305,7 @@ public final class LogEntryCodec {
               DamageCodec.readJobDamage(input));
       case SET_DAMAGE -> DamageCodec.readSetDamage(input);
       case ABANDON_DAMAGE -> new Command.AbandonDamage();
+      case COVER_BACKUP -> new Command.CoverBackup();
       case CREATE ->
           new Command.Create(input.readInt(), input.readInt(), input.readDouble(), input.readInt());
       case OPEN_LOG ->

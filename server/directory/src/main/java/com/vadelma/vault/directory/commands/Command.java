@@ -148,6 +148,9 @@ public sealed interface Command {
   record ConfirmBackup(long position, int keyGeneration, long fullBackupPosition)
       implements Command {}
 
+  /** Changes nothing, but is backed up. So a batch of the backup does not imply a delete. */
+  record CoverBackup() implements Command {}
+
   /** A command of a split. */
   sealed interface SplitCommand extends Command {}
 

@@ -269,8 +269,7 @@ public final class DamageTable {
       maxAbandonedBlockCount = 0;
     }
     for (ExtentDamage damage : damageByKey.values()) {
-      if (windowStart > damage.dropStep
-          || (damage.hasRefreshStarted && !isRefreshing)) {
+      if (windowStart > damage.dropStep || (damage.hasRefreshStarted && !isRefreshing)) {
         damage.dropUnreferencedReturnedSlots();
       }
     }

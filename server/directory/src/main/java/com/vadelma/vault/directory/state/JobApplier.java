@@ -91,8 +91,7 @@ final class JobApplier {
     List<SlotArray> outputs = tables.jobs.listOutputArrays(job.id());
     long windowStart = tables.jobs.finishOldestJob(finish.layouts());
     DamageApplier.updateReferences(tables, job, outputs, finish.damage());
-    tables.damage.dropReturnedSlots(
-        windowStart, tables.jobs.isRefreshing());
+    tables.damage.dropReturnedSlots(windowStart, tables.jobs.isRefreshing());
     tables.window.advanceStart(windowStart, tables.listener::onBlockUnpinned);
     tables.releaseExtents();
     return CommandResult.APPLIED;

@@ -216,7 +216,7 @@ public final class ShardDirectory {
       case Command.StartRefresh _ -> toResult(JobApplier.applyStartRefresh(tables));
       case Command.StartRepair(long[] arrayCounters) ->
           toResult(JobApplier.applyStartRepair(tables, arrayCounters));
-      case Command.ConfirmBackup _ -> CommandResult.APPLIED;
+      case Command.ConfirmBackup _, Command.CoverBackup _ -> CommandResult.APPLIED;
       case Command.AdvanceHandover(Handover handover, Handover.State state) ->
           toResult(ownership.advanceHandover(handover, state));
       case Command.ImportPlaceholder placeholder ->

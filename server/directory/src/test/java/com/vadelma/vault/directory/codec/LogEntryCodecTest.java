@@ -76,6 +76,7 @@ class LogEntryCodecTest {
         new Command.StartRepair(new long[] {7, 1L << 39}),
         new Command.ConfirmBackup(1L << 40, 2, 1L << 39),
         new Command.AdvanceHandover(new Handover(4, new HashClass(1, 8)), Handover.State.FROZEN),
+        new Command.CoverBackup(),
         new Command.ActivateShard(),
         new Command.ImportResult(new SavedResult(KEY, Result.Status.REPLACED, Long.MAX_VALUE)),
         new Command.ImportPlaceholder(TAG, 5, 1 << 24));

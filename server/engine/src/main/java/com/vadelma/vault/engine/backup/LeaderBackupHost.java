@@ -18,6 +18,7 @@ public final class LeaderBackupHost implements BackupHost {
   private final BackupTail tail;
   private final long term;
   private final Executor snapshotExecutor;
+  private boolean hasUnappliedCover;
 
   public LeaderBackupHost(
       LeaderContext context,
@@ -75,6 +76,14 @@ public final class LeaderBackupHost implements BackupHost {
             confirmation.keyGeneration(),
             confirmation.fullBackupPosition()),
         _ -> onApplied.run());
+  }
+
+  @Override
+  public void proposeCover() {
+    if (!hasUnappliedCover) {
+      hasUnappliedCover = true;
+      proposer.enqueueCommand(new Command.CoverBackup(), _ -> hasUnappliedCover = false);
+    }
   }
 
   @Override

@@ -1,14 +1,9 @@
 package com.vadelma.vault.engine.damage;
 
-import java.util.Comparator;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import static com.vadelma.vault.directory.extents.StoredArray.SHARE_BYTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.crypto.PadExpander;
-import com.vadelma.vault.directory.damage.DamagedExtent;
 import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.RetainedLog;
@@ -22,7 +17,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;

@@ -76,7 +76,8 @@ final class WriteProposer {
     IdempotencyKey key = ((Operation.Write) pending.operation).idempotencyKey();
     Result firstResult = key == null ? null : context.directory.findExpiringResult(key);
     if (firstResult != null) {
-      barrier.addWaiter(() -> tracker.finishEarly(pending, createOutcome(firstResult)));
+      Outcome outcome = createOutcome(firstResult);
+      barrier.addWaiter(() -> awaitBackup(outcome, () -> tracker.finishEarly(pending, outcome)));
       return false;
     }
     pending.markProposed(context.nanoTime());
@@ -92,7 +93,10 @@ final class WriteProposer {
     }
     writeListener.accept((Operation.Write) pending.operation, result);
     pending.trace.enterStage(Stage.BACKUP, context.nanoTime());
-    Runnable answer = () -> tracker.finishOperation(pending, outcome);
+    awaitBackup(outcome, () -> tracker.finishOperation(pending, outcome));
+  }
+
+  private void awaitBackup(Outcome outcome, Runnable answer) {
     if (outcome instanceof Outcome.Deleted) {
       // A recovery must not undo an acknowledged delete.
       backup.awaitProvenBackup(answer);

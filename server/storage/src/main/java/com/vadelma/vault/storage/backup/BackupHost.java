@@ -34,6 +34,9 @@ public interface BackupHost {
   /** Commits {@code confirmation}, and runs {@code onApplied} once the tail has it. */
   void proposeConfirmation(Confirmation confirmation, Runnable onApplied);
 
+  /** Commits an entry that changes nothing, and that the tail keeps. */
+  void proposeCover();
+
   /** Runs {@code action} once the leadership has been confirmed after this call. */
   void awaitBarrier(Runnable action);
 

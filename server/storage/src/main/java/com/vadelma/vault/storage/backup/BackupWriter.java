@@ -133,6 +133,10 @@ public final class BackupWriter implements DirectoryBackup, BackupInspector {
     }
     log.runTick();
     admitWaitingDeletes();
+    // Rounds can stall, and a delete would then be a batch of its own.
+    if (context.isInUse() && canAdmitDelete()) {
+      context.host.proposeCover();
+    }
     if (tickCount % TICKS_PER_SCAN == 0) {
       fullBackups.scanExtents();
     }
@@ -217,11 +221,15 @@ public final class BackupWriter implements DirectoryBackup, BackupInspector {
     }
   }
 
+  private boolean canAdmitDelete() {
+    return !fullBackups.isNearLogLimit() && log.canProveNewEntry();
+  }
+
   private void admitWaitingDeletes() {
     if (waitingDeletes.isEmpty()) {
       return;
     }
-    boolean isAdmitted = !fullBackups.isNearLogLimit() && log.canProveNewEntry();
+    boolean isAdmitted = canAdmitDelete();
     long limitNanos = context.nanoTime() - MAX_ADMISSION_NANOS;
     while (!waitingDeletes.isEmpty()
         && (isAdmitted || waitingDeletes.element().arrivalNanos - limitNanos < 0)) {
