@@ -294,12 +294,12 @@ public final class Inventory {
     return layout.nodeIds().size() - lackingCount < layout.width();
   }
 
-  /** Returns how many extents have a column that is incomplete, lost or out of service. */
+  /** Returns how many extents have a column that is incomplete, lost, colocated or unavailable. */
   public int countDegradedExtents() {
     LongSet degradedCounters = new LongOpenHashSet();
     forEachLayout(
         (name, layout) -> {
-          boolean isDegraded = layout.incompleteColumns() != 0;
+          boolean isDegraded = layout.incompleteColumns() != 0 || table.isColocated(layout);
           for (int column = 0; column < layout.nodeIds().size(); column++) {
             StorageNode node = table.findNode(layout, column);
             isDegraded |=

@@ -1,5 +1,6 @@
 package com.vadelma.vault.storage.nodes;
 
+import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
@@ -138,6 +139,30 @@ public final class NodeTable {
     StorageNode first = layout.nodeIds().isEmpty() ? null : findNode(layout, 0);
     StorageKind kind = first == null ? StorageKind.NATIVE : first.member.kind();
     return new Redundancy(layout.width(), kind.getReplicaCount(layout.width())).getWriteQuorum();
+  }
+
+  /** Returns whether {@code layout} has pieces on one machine that a new extent would not have. */
+  public boolean isColocated(Layout layout) {
+    var machines = new HashSet<String>();
+    StorageNode first = findNode(layout, 0);
+    for (int column = 0; column < layout.nodeIds().size(); column++) {
+      StorageNode node = findNode(layout, column);
+      if (node == null) {
+        return false;
+      }
+      machines.add(node.member.machine());
+    }
+    return first != null
+        && machines.size() < layout.nodeIds().size()
+        && (layout.width() > 1 || machines.size() < countPeerMachines(first));
+  }
+
+  private long countPeerMachines(StorageNode node) {
+    return getNodes(node.getProvider()).stream()
+        .filter(peer -> peer.isEligible && peer.member.isPeerOf(node.member))
+        .map(peer -> peer.member.machine())
+        .distinct()
+        .count();
   }
 
   /** Records that the listing of {@code incarnation} agrees with the directory. */

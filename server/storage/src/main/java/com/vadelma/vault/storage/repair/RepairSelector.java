@@ -17,7 +17,7 @@ import java.util.TreeMap;
 
 /**
  * Selects the extents that a repair rewrites: those that lack a piece, and the misplaced ones,
- * which have an outdated width or a piece on a node that is leaving.
+ * which have an outdated width, two pieces on one machine, or a piece on a node that is leaving.
  *
  * <p>Only the directory and the nodes' health decide, never an extent's contents. No extent is
  * selected twice, since one with a damaged slot outlives its repair.
@@ -95,6 +95,9 @@ public final class RepairSelector {
   private void scanLayout(long counter, Layout layout) {
     if (host.isSuperseded(counter)) {
       return;
+    }
+    if (table.isColocated(layout)) {
+      misplacedCounters.add(counter);
     }
     for (int column = 0; column < layout.nodeIds().size(); column++) {
       StorageNode node = table.findNode(layout, column);
