@@ -75,7 +75,8 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
         new WriteAheadLog(
             context, barrier, proposer, storage, jobs, cache, records.getWaitingWrites());
     var reader = new StepReader(context, storage::getRoundReader, permutations, damage);
-    rounds = new Rounds(context, proposer, cache, records.getMissedBlocks(), reader, log, jobs);
+    rounds =
+        new Rounds(context, proposer, cache, records.getMissedBlocks(), reader, log, jobs, damage);
     clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
     refill = new Refill(context, storage, environment.refillThreads(), permutations, damage);
     refreshes = new RefreshScheduler(context, proposer, storage, log, clock::isInUse);

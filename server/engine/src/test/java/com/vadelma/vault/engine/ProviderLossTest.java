@@ -175,6 +175,28 @@ class ProviderLossTest {
     assertThat(fixture.getStatus().quarantinedPages()).isZero();
   }
 
+  /** At a quiet shard's own rate, the steps of one batch take over 30 s. */
+  @Test
+  void quietShardRestoresAllBatchesWithin30Seconds() {
+    fixture.storeRecords(0, 3 * RECORD_COUNT, 1);
+    listNodes(0).forEach(node -> node.setMissingItems(Set.copyOf(node.listItems())::contains));
+    fixture.keyring = fixture.keyring.addGeneration(new SecureRandom());
+    for (int second = 0; second < 70; second++) {
+      fixture.submit(createFetch(-1));
+      fixture.scheduler.advanceTime(Duration.ofSeconds(1));
+    }
+    assertThat(getDamage().countSlots(SlotState.MISSING)).isGreaterThan(16_384);
+    listNodes(0).forEach(node -> node.setMissingItems(_ -> false));
+    runRoundsUntil(() -> getDamage().countSlots(SlotState.RETURNED) > 0);
+    long startNanos = fixture.scheduler.nanoTime();
+
+    runRoundsUntil(() -> getDamage().countSlots(SlotState.MISSING) == 0);
+
+    assertThat(Duration.ofNanos(fixture.scheduler.nanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(30));
+    fixture.checkAllRecords();
+  }
+
   /** The attempts also fall between two batches, and into the start of a new leader. */
   private void attemptAbandonmentPeriodically() {
     var _ = fixture.shard.abandonMissingSlots();

@@ -185,6 +185,13 @@ public final class DamageTracker {
         < Math.max(MIN_RETURNED_SLOTS, directory.getPublicBlockCount() / BLOCKS_PER_RETURNED_SLOT);
   }
 
+  /**
+   * Returns whether missing slots are not retried until a full batch of returned ones is dropped.
+   */
+  public boolean isBatchBlockingSlots() {
+    return !hasRoomForCorrection() && directory.getDamage().countSlots(SlotState.MISSING) > 0;
+  }
+
   /** Returns whether missing slots may be readable, and only wait for their retry or batch. */
   public boolean maySlotsReturn() {
     return !retrier.hasRetriedAllSources();

@@ -9,6 +9,7 @@ import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
 import com.vadelma.vault.engine.core.SizeLadder;
+import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.jobs.JobScheduler;
 import com.vadelma.vault.engine.log.WriteAheadLog;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
@@ -20,7 +21,7 @@ import java.util.List;
 public final class Rounds {
   private static final int MAX_OPEN_ROUNDS = 16;
 
-  /** The write-only steps of a round while requests wait for memory or for the retained log. */
+  /** The write-only steps of a round while requests wait for memory, the log or returning slots. */
   private static final int UNBLOCKING_STEPS = 256;
 
   // Both limits are a third of the lag of jobs, which run unpaced once half of it is used.
@@ -36,6 +37,7 @@ public final class Rounds {
   private final StepReader reader;
   private final WriteAheadLog log;
   private final JobScheduler jobs;
+  private final DamageTracker damage;
   private final RoundSizer sizer;
   private final CoverBacklog coverBacklog;
 
@@ -54,7 +56,8 @@ public final class Rounds {
       MissedBlocks misses,
       StepReader reader,
       WriteAheadLog log,
-      JobScheduler jobs) {
+      JobScheduler jobs,
+      DamageTracker damage) {
     this.context = context;
     this.proposer = proposer;
     this.cache = cache;
@@ -62,6 +65,7 @@ public final class Rounds {
     this.reader = reader;
     this.log = log;
     this.jobs = jobs;
+    this.damage = damage;
     directory = context.directory;
     coverBacklog = new CoverBacklog(log);
     int inheritedSteps =
@@ -133,9 +137,11 @@ public final class Rounds {
     if (readingCount > headroom || unappliedRoundCount + readingSteps.size() >= MAX_OPEN_ROUNDS) {
       return;
     }
+    // Only steps end a batch of returned slots. A provider must not make an idle shard take them.
+    boolean endsBatch = isInUse && damage.isBatchBlockingSlots() && !jobs.hasUnfinishedJobs();
     int writeOnlyCount =
         Math.min(
-            computeWriteOnlySteps(),
+            Math.max(computeWriteOnlySteps(), endsBatch ? UNBLOCKING_STEPS : 0),
             roundDown(Math.min(headroom, countUnreservedSteps(readingCount)) - readingCount));
     int stepCount = readingCount + writeOnlyCount;
     if (stepCount == 0) {
