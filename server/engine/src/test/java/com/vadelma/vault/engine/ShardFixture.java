@@ -74,6 +74,7 @@ final class ShardFixture {
   long commitNanos = COMMIT_NANOS;
   long jobNanos = JOB_NANOS;
   long startTerm = -1;
+  int badShareCount;
   boolean answersHeartbeats = true;
 
   /** Runs all later jobs. */
@@ -120,7 +121,12 @@ final class ShardFixture {
                 counts.merge(counter, amount, Long::sum);
               }
             },
-            StorageMetrics.NONE,
+            new StorageMetrics() {
+              @Override
+              public void recordBadShare(String nodeName) {
+                badShareCount++;
+              }
+            },
             scheduler,
             scheduler,
             new ReadThread(scheduler, providers),

@@ -144,7 +144,7 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
     addStorageNode(provider, "operator" + provider);
   }
 
-  void addStorageNode(int provider, String operator) {
+  public void addStorageNode(int provider, String operator) {
     int id = storageNodes.size() + 1;
     if (id < Long.SIZE) {
       var members = new ArrayList<>(membership.nodes());

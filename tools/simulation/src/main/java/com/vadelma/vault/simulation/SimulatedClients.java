@@ -36,7 +36,7 @@ public final class SimulatedClients {
   private static final long WRITE_DEADLINE_NANOS = TimeUnit.MINUTES.toNanos(4);
 
   private static final long MAX_TRANSIT_NANOS = TimeUnit.MINUTES.toNanos(10);
-  static final long MAX_REPETITION_DELAY_NANOS = KEY_RETENTION_NANOS + MAX_TRANSIT_NANOS;
+  public static final long MAX_REPETITION_DELAY_NANOS = KEY_RETENTION_NANOS + MAX_TRANSIT_NANOS;
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -78,7 +78,7 @@ public final class SimulatedClients {
    * From now on, each keyed write is repeated while its key is valid. The repetition then waits on
    * its way to the leader, often until after its deadline and its key's expiry.
    */
-  void enableDelayedRepetitions() {
+  public void enableDelayedRepetitions() {
     delaysRepetitions = true;
   }
 

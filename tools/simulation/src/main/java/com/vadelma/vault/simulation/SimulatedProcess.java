@@ -48,11 +48,11 @@ public final class SimulatedProcess implements Scheduler {
     return alive && !paused;
   }
 
-  void pause() {
+  public void pause() {
     paused = true;
   }
 
-  void resume() {
+  public void resume() {
     paused = false;
     while (isRunning() && !deferredTasks.isEmpty()) {
       deferredTasks.remove().run();

@@ -175,7 +175,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
     diskReplacement.run();
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return disk.getUsedBytes();
   }
 
@@ -218,7 +218,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
   }
 
   /** Blocks the threads that write to the disk. The node still answers probes and reads. */
-  void stallWrites(long durationNanos) {
+  public void stallWrites(long durationNanos) {
     stallEndNanos = cluster.events.getNowNanos() + durationNanos;
   }
 

@@ -1,6 +1,5 @@
 package com.vadelma.vault.storage.nodes;
 
-import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
@@ -17,6 +16,7 @@ import com.vadelma.vault.storage.StorageEnvironment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;

@@ -19,16 +19,19 @@ import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.simulation.SimulatedStorageNode;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** Lists the storage nodes, and compares what they hold with the committed directory. */
 final class InventoryChecker {
   private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final int REPAIR_TIMEOUT_SECONDS = 120;
+  private static final int FILTER_BITS = 1 << 22;
 
   private final ObliviousCluster cluster;
   private final StorageTransport transport;
@@ -70,10 +73,15 @@ final class InventoryChecker {
     Invariant.OLD_SHARES_ARE_ERASED.check(
         oldestGeneration >= cluster.getKeyring().getCurrentGeneration(),
         () -> "an extent still has key generation " + oldestGeneration);
+    // A bitmap fits the processor's cache, and rejects most offsets without a lookup.
+    var filter = new BitSet(FILTER_BITS);
+    oldFingerprints.forEach(fingerprint -> filter.set((int) fingerprint & (FILTER_BITS - 1)));
+    LongPredicate isOld =
+        value -> filter.get((int) value & (FILTER_BITS - 1)) && oldFingerprints.contains(value);
     // A search is slow, so it covers one node of each provider.
     for (SimulatedStorageNode node : FaultInjector.drawUnreliableNodes(cluster)) {
       Invariant.OLD_SHARES_ARE_ERASED.check(
-          node.searchDisk(oldFingerprints::contains).isEmpty(),
+          node.searchDisk(isOld).isEmpty(),
           () -> "the disk of " + node.getName() + " has an item from before the rotation");
     }
   }

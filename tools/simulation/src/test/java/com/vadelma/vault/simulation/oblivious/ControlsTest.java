@@ -7,7 +7,7 @@ import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.history.Violation;
 import com.vadelma.vault.simulation.Scenario;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -16,18 +16,29 @@ class ControlsTest {
   @ParameterizedTest
   @EnumSource(Defect.class)
   void checkerDetectsDefect(Defect defect) {
-    assertThat(findViolatedRules(new DefectiveEngine(defect))).contains(defect.expectedRule);
+    Scenario.Kind kind =
+        defect.losesBackup() ? Scenario.Kind.GATEWAY_DATA_LOSS : Scenario.Kind.NO_FAULTS;
+
+    // The faults of a seed can prevent every write that the defect concerns.
+    assertThat(
+            LongStream.range(0, defect.losesBackup() ? 10 : 1)
+                .mapToObj(seed -> findViolatedRules(seed, kind, new DefectiveEngine(defect)))
+                .anyMatch(rules -> rules.contains(defect.expectedRule)))
+        .as("a run violates %s", defect.expectedRule)
+        .isTrue();
   }
 
-  @Test
-  void sameRunPassesWithoutDefect() {
-    assertThat(findViolatedRules(EngineDecorator.NONE)).isEmpty();
+  @ParameterizedTest
+  @EnumSource(names = {"NO_FAULTS", "GATEWAY_DATA_LOSS"})
+  void sameRunPassesWithoutDefect(Scenario.Kind kind) {
+    assertThat(findViolatedRules(0, kind, EngineDecorator.NONE)).isEmpty();
   }
 
-  private static List<String> findViolatedRules(EngineDecorator decorator) {
+  private static List<String> findViolatedRules(
+      long seed, Scenario.Kind kind, EngineDecorator decorator) {
     var scenario =
         new Scenario(
-            Scenario.Kind.NO_FAULTS,
+            kind,
             ObliviousScenarios.createSettings(PadFormat.SEED, 40_000, 86_400, 60),
             3,
             6,
@@ -36,7 +47,7 @@ class ControlsTest {
             0,
             MILLISECONDS.toNanos(3),
             MILLISECONDS.toNanos(40));
-    return ObliviousSimulation.runSeed(0, _ -> scenario, decorator).violations().stream()
+    return ObliviousSimulation.runSeed(seed, _ -> scenario, decorator).violations().stream()
         .map(Violation::rule)
         .toList();
   }

@@ -19,6 +19,8 @@ enum Defect {
   WRITES_WITHOUT_END(Invariant.WRITES_STOP),
   FOLLOWERS_SKIP_TIME(Invariant.REPLICAS_AGREE),
   NEVER_FINISHES_EVICTIONS(Invariant.MAKES_PROGRESS),
+  LOSES_THE_BACKUP_OF_DELETES(Invariant.RECOVERY_KEEPS_DELETES),
+  LOSES_THE_BACKUP_OF_STORES(Invariant.RECOVERY_LOSES_UNDER_A_SECOND),
   ANSWERS_TWICE(Invariant.ANSWERED_AT_MOST_ONCE),
   ALTERS_BODIES(Rule.EXACT_BYTES),
   REPEATS_EARLIER_ANSWERS(Rule.LINEARIZABLE),
@@ -26,6 +28,10 @@ enum Defect {
   REFUSES_APPLIED_STORES(Rule.REFUSED_HAS_NO_EFFECT);
 
   final String expectedRule;
+
+  boolean losesBackup() {
+    return this == LOSES_THE_BACKUP_OF_DELETES || this == LOSES_THE_BACKUP_OF_STORES;
+  }
 
   Defect(Enum<?> expectedRule) {
     this.expectedRule = expectedRule.name();

@@ -47,9 +47,7 @@ final class DefectiveEngine implements EngineDecorator {
       }
       transport.send(
           node,
-          defect == Defect.OMITS_DELETIONS_OF_EXTENTS && request instanceof Request.Delete
-              ? new Request.Delete(List.of())
-              : request,
+          replaceRequest(request),
           timeoutNanos,
           response -> {
             if (response instanceof Response.Reply reply) {
@@ -60,6 +58,19 @@ final class DefectiveEngine implements EngineDecorator {
       sendExtraRequests(
           request, scheduler, extra -> transport.send(node, extra, TIMEOUT_NANOS, _ -> {}));
     };
+  }
+
+  private Request replaceRequest(Request request) {
+    boolean isDelete = request instanceof Request.Delete;
+    boolean isBackupPut =
+        request instanceof Request.Put put && put.stream() == Request.Put.Stream.BACKUP;
+    // Without deletions, the earlier backup stays intact.
+    if (defect.losesBackup() && hasFetched && (isDelete || isBackupPut)) {
+      return new Request.Probe();
+    }
+    return defect == Defect.OMITS_DELETIONS_OF_EXTENTS && isDelete
+        ? new Request.Delete(List.of())
+        : request;
   }
 
   private boolean isAnsweredLocally(Request request) {
@@ -174,9 +185,7 @@ final class DefectiveEngine implements EngineDecorator {
   public void submitOperation(
       Shard shard, Scheduler scheduler, Operation operation, Consumer<Outcome> callback) {
     hasFetched |= operation instanceof Operation.Fetch;
-    boolean isWrite = operation instanceof Operation.Write;
-    if (defect == (isWrite ? Defect.FETCHES_WITHOUT_PROBES : Defect.STORES_WITHOUT_PROBES)
-        && hasFetched) {
+    if (hasFetched && isRefused(operation)) {
       // The other type of operation could break its own rule first.
       callback.accept(new Outcome.Refused(Outcome.RefusalCause.OVERLOADED));
       return;
@@ -194,6 +203,18 @@ final class DefectiveEngine implements EngineDecorator {
           }
         },
         scheduler.nanoTime());
+  }
+
+  private boolean isRefused(Operation operation) {
+    return switch (defect) {
+      case FETCHES_WITHOUT_PROBES -> operation instanceof Operation.Write;
+      case STORES_WITHOUT_PROBES -> operation instanceof Operation.Fetch;
+      case LOSES_THE_BACKUP_OF_STORES -> operation instanceof Operation.Delete;
+      // A recovery's checker follows only the writes that have a key.
+      case LOSES_THE_BACKUP_OF_DELETES ->
+          operation instanceof Operation.Store store && store.idempotencyKey() != null;
+      default -> false;
+    };
   }
 
   private Outcome alterOutcome(Operation operation, Outcome outcome) {

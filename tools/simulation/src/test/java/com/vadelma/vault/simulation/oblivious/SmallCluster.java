@@ -43,17 +43,14 @@ final class SmallCluster {
 
   /** Restarts {@code node} with 128 segments that total {@code capacityBytes}. */
   static void setCapacity(SimulatedStorageNode node, int capacityBytes) {
-    int segmentBytes = capacityBytes / 128;
     node.crash();
-    node.setSettings(
-        new StorageSettings(
-            segmentBytes,
-            capacityBytes,
-            2L * segmentBytes,
-            Duration.ofMinutes(10),
-            1 << 16,
-            8 << 20));
+    node.setSettings(createSettings(capacityBytes / 128, capacityBytes));
     node.start();
+  }
+
+  static StorageSettings createSettings(int segmentBytes, long capacityBytes) {
+    return new StorageSettings(
+        segmentBytes, capacityBytes, 2L * segmentBytes, Duration.ofMinutes(10), 1 << 16, 8 << 20);
   }
 
   void checkHistory() {
