@@ -62,8 +62,11 @@ public final class JobScheduler {
   private static final int ALL_PROVIDERS = (1 << Membership.PROVIDER_COUNT) - 1;
   private static final int MAX_RUNNING_JOBS_PER_PROVIDER = 8;
 
-  /** Bounds the buffers of one provider's jobs, except that one job can always run. */
-  private static final long MAX_RUNNING_OUTPUT_BYTES = 64L << 20;
+  /**
+   * Bounds the buffers of one provider's jobs, except that one job can always run. A full shard's
+   * level 2 job writes 55 MB, and its provider needs several jobs at once to keep up.
+   */
+  private static final long MAX_RUNNING_OUTPUT_BYTES = 256L << 20;
 
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(8);
