@@ -27,7 +27,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Hedged rounds](hedged-rounds.md)
 - [The directory backup of the oblivious engine](oblivious-backup.md)
 - [The oblivious engine in the simulation](engine-simulation.md)
-| [simulation-tests-of-both-engines.md](simulation-tests-of-both-engines.md) | Which test of the oblivious engine checks each promise of the paged simulation |
+- [The paged simulation's promises, on the oblivious engine](simulation-tests-of-both-engines.md)
 - [The rules from earlier bugs, on the oblivious engine](lessons-on-the-oblivious-engine.md)
 - [Costs of the engine against its model](engine-costs.md)
 - [Permutations, pads and the record cipher](engine-ciphers.md)
