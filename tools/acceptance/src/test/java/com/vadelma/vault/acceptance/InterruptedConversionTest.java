@@ -106,6 +106,8 @@ class InterruptedConversionTest {
       assertRecords(client);
       checkCredential(cluster, token);
       checkAuditLog(client);
+      expectedRecords.remove("small/0");
+      storeRecord(client, "after-conversion", 700, WriteOptions.UNCONDITIONAL);
       cluster.stopGateways();
       checkOldDisksLoseNothing(cluster, lastDisks, pagedConfig);
     }
@@ -132,8 +134,8 @@ class InterruptedConversionTest {
   }
 
   /** All gateways run on paged disks and bundles, and then one returns to its current disk. */
-  private static void checkOldDisksLoseNothing(
-      InProcessCluster cluster, Path oldDisks, byte[] pagedConfig) throws Exception {
+  private void checkOldDisksLoseNothing(InProcessCluster cluster, Path oldDisks, byte[] pagedConfig)
+      throws Exception {
     var settings = Json.fromBytes(pagedConfig, ObjectNode.class).get("shard_settings");
     Path currentDisks = copyGatewayDisks(cluster, "converted-disks");
     cluster.deleteGatewayDisks();
@@ -149,6 +151,9 @@ class InterruptedConversionTest {
     Files.move(currentDisks.resolve("g0"), cluster.nodes.getDataDirectory("g0"));
     // The other logs have grown, which is no reason to give up the only current disk.
     cluster.convertCluster(InProcessCluster.OPTIONS);
+    VaultClient client = cluster.startGateways();
+    assertRecords(client);
+    assertThat(client.get("small/0")).isEmpty();
   }
 
   private void storeRecords(VaultClient client) {
