@@ -59,6 +59,10 @@ Its gain under load was not measured by itself. In `WarmSuccessorTest` a new lea
 **The refill** took 21 s for about 3.5 million slots. That is 6 µs each, the same as a round's slot cost the shard's thread, so that thread was taken to be the limit. The job threads, which are idle
 until the refill ends, now request and authenticate the slots. The shard's thread only combines them.
 
+**The replay.** A checkpoint was due once the log had grown by the checkpoint's size, which is 400 MB on a full shard. But this engine's log has only 15 bytes per operation, counted in virtual time, and applying it takes
+[2% of a thread](engine-directory.md) at 13,125 operations/s. So a restart could replay 34 minutes of traffic, calculated at 41 s. A checkpoint is now due after 64 MiB, or an eighth of its size if that is more.
+That is calculated at up to 7 s of replay, for a checkpoint every 6 minutes: 1.2 MB/s at each replica. Shards of under 600,000 records are unaffected.
+
 **The transfer to the preferred leader** came at the refill's end, when the jobs had no lag left, and made them start again. It now waits until the jobs that waited for the refill have finished.
 
 ## A leader that is cut off from a provider

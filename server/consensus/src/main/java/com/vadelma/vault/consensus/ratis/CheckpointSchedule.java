@@ -13,7 +13,18 @@ final class CheckpointSchedule {
   private static final long START_WINDOW_MILLIS = 3000;
   private static final long MIN_STAGGERED_BYTES = 16 << 20;
 
+  /**
+   * A restart replays the log since the checkpoint, which takes about 30 times as long per byte as
+   * loading a checkpoint; see journal/takeover.md.
+   */
+  private static final int MAX_CHECKPOINT_BYTES_PER_LOG_BYTE = 8;
+
   private CheckpointSchedule() {}
+
+  /** Returns the growth of the log after which a checkpoint is due. */
+  static long computeDueBytes(long intervalBytes, long checkpointBytes) {
+    return Math.max(intervalBytes, checkpointBytes / MAX_CHECKPOINT_BYTES_PER_LOG_BYTE);
+  }
 
   /**
    * Returns whether {@code member} may start a checkpoint of about {@code checkpointBytes} now.

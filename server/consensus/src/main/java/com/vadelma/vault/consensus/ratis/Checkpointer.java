@@ -19,9 +19,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes checkpoints and purges the log of one {@link RatisMember}, on a thread of its own.
  *
- * <p>A checkpoint is due once the log has grown by the configured interval and by the size of the
- * last checkpoint, so checkpoints at most double the bytes written. A leader keeps the log that a
- * live follower still needs, so that its catch-up is not overtaken by the next checkpoint.
+ * <p>A checkpoint is due once the log has grown by the configured interval and by an eighth of the
+ * last checkpoint, which bounds both the bytes written and the replay at a restart. A leader keeps
+ * the log that a live follower still needs, so that its catch-up is not overtaken by the next
+ * checkpoint.
  *
  * <p>Once per erasure period the whole log expires, however short it is: its open segment is
  * closed, a checkpoint covers it, and it is erased. A follower delays that by at most one period.
@@ -141,8 +142,9 @@ public final class Checkpointer implements AutoCloseable {
         && (isCheckpointRequested
             || files.isCheckpointLost()
             || (getCheckpointIndex() < expiredIndex && driver.getAppliedIndex() >= expiredIndex)
-            || (newBytes >= intervalBytes
-                && newBytes >= storage.getCheckpointFile().toFile().length()));
+            || newBytes
+                >= CheckpointSchedule.computeDueBytes(
+                    intervalBytes, storage.getCheckpointFile().toFile().length()));
   }
 
   private boolean isStartAllowed() {

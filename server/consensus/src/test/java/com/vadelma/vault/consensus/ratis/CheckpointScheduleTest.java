@@ -13,6 +13,12 @@ class CheckpointScheduleTest {
   private static final Duration MAX_DELAY = Duration.ofHours(1);
 
   @Test
+  void fullShardReplaysAtMostOneIntervalAndALargerOneAnEighthOfItsCheckpoint() {
+    assertThat(CheckpointSchedule.computeDueBytes(64 << 20, 400 << 20)).isEqualTo(64 << 20);
+    assertThat(CheckpointSchedule.computeDueBytes(64 << 20, 1600 << 20)).isEqualTo(200 << 20);
+  }
+
+  @Test
   void checkpointsThatAreDueTogetherStartAtLeastTwelveSecondsApart() {
     for (long dueMillis = 0; dueMillis < 90_000; dueMillis += 700) {
       long[] startMillis = findStartTimes(dueMillis, LARGE_BYTES, MAX_DELAY);
