@@ -36,10 +36,11 @@ public enum Scenario {
   SHARD_SPLIT(Layout.FOUR_GATEWAYS, ScenarioSteps::splitShards),
   KILLED_ZONE(Layout.ZONES, ScenarioSteps::killZone),
   ISOLATED_ZONE(Layout.ZONES, ScenarioSteps::isolateZone),
-  SLOW_GATEWAY_DISK(steps -> steps.prepareSlowGateway().delaySyncs()),
-  THROTTLED_GATEWAY(steps -> steps.prepareSlowGateway().throttleProcess()),
-  LOSSY_PROVIDER_PATH(steps -> steps.prepareSlowGateway().losePackets()),
-  DROPPED_LARGE_PUTS(steps -> steps.prepareSlowGateway().dropLargePuts());
+  // After a third handover, a gateway's hold-down of 320 s exceeds the limit on its shard's return.
+  SLOW_GATEWAY_DISK(steps -> steps.prepareSlowGateway(2).delaySyncs()),
+  THROTTLED_GATEWAY(steps -> steps.prepareSlowGateway(2).throttleProcess()),
+  LOSSY_PROVIDER_PATH(steps -> steps.prepareSlowGateway(1).losePackets()),
+  DROPPED_LARGE_PUTS(steps -> steps.prepareSlowGateway(1).dropLargePuts());
 
   private final Layout layout;
 

@@ -32,8 +32,8 @@ final class ScenarioSteps {
     verdicts = new VerdictChecker(cluster, run);
   }
 
-  SlowGatewaySteps prepareSlowGateway() throws IOException {
-    return new SlowGatewaySteps(cluster, run, recorder);
+  SlowGatewaySteps prepareSlowGateway(int gatewayIndex) throws IOException {
+    return new SlowGatewaySteps(cluster, run, recorder, gatewayIndex);
   }
 
   void runWithoutFaults() throws InterruptedException {

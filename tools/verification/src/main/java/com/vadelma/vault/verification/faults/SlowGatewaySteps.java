@@ -27,7 +27,8 @@ final class SlowGatewaySteps {
   private final GatewayChecks checks;
   private final String gateway;
 
-  SlowGatewaySteps(FaultyCluster cluster, RecordedRun run, HistoryRecorder recorder)
+  SlowGatewaySteps(
+      FaultyCluster cluster, RecordedRun run, HistoryRecorder recorder, int gatewayIndex)
       throws IOException {
     this.cluster = cluster;
     this.run = run;
@@ -35,7 +36,7 @@ final class SlowGatewaySteps {
     checks =
         new GatewayChecks(cluster.getClusterFile(), run.getClient(), cluster.getGatewayNames());
     checks.waitUntilBalanced();
-    gateway = cluster.getGatewayNames().getLast();
+    gateway = cluster.getGatewayNames().get(gatewayIndex);
   }
 
   void delaySyncs() throws IOException, InterruptedException {

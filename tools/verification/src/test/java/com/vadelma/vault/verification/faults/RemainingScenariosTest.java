@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.faults;
 
+import com.vadelma.vault.common.ShardSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -16,7 +17,9 @@ class RemainingScenariosTest {
     scenarios.removeAll(FaultSuiteTest.ZONE_SCENARIOS);
     scenarios.removeAll(LongScenariosTest.SCENARIOS);
 
-    scenarios.removeIf(Scenario::needsObliviousEngine);
+    if (ShardSettings.DEFAULT.engine() == ShardSettings.Engine.PAGED) {
+      scenarios.removeIf(Scenario::needsObliviousEngine);
+    }
     FaultSuiteTest.assertScenariosPass(scenarios);
   }
 }
