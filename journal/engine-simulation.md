@@ -45,9 +45,24 @@ The two rows count differently, and the gain of each change was not measured alo
 
 - The disk summed its files' sizes at each write, which was 8.5% of the samples. It now keeps the sum.
 - It copied the old bytes of each write into a new array, which was 28% of the allocation. It now reuses one buffer.
-- A quarter of the seeds exceed the cache, instead of half.
+- A quarter of the seeds exceeded the cache, instead of half. That was weaker, and is undone.
 
 What remains follows the bytes put: AES has about 20%, the nodes' write path 20% and their reads 8%. A small shard's arrays are mostly margin, so even 8 records put 575 MB.
+
+### The attempt at 20,000 seeds
+
+20,000 seeds had to fit about 14 idle core-hours, so 2.5 CPU-seconds each, without fewer faults, operations or checks. That failed. Every core was busy during all these runs.
+
+| Change | Measured |
+| --- | --- |
+| The disk keeps reference-counted pages of 4 KiB in slabs that later seeds reuse, and a put is copied once for all its nodes. | On 20 seeds, the garbage collector took 20 instead of 35 CPU-seconds. The threads took 124 instead of 148, but the engine had changed too, and put 6% less. 6 paged and 2 oblivious seeds had equal counts before and after. |
+| Half of the seeds exceed the cache again. | 9.8 CPU-seconds per seed for the whole process, and 2.3 GB put |
+| A bitmap before the erasure check's lookups, which were 5% of the samples | Not measured alone |
+| The engine's own changes of that day, among them rounds that shrink sooner | 7.5 CPU-seconds per seed |
+
+The profile is flat, and follows the slots: the nodes' writes and cleaning 26%, sealing and sending 16%, the nodes' reads 10%, opening 10%, applying entries 7%, the garbage collector 7%, and the checkers 4%.
+Two options might each halve the cost, by estimate, and were not built: nodes without the production storage engine, and blocks of 112 bytes. Neither would test what is shipped.
+**So 20,000 seeds take about 42 core-hours.**
 
 ## Findings
 
@@ -58,8 +73,8 @@ What remains follows the bytes put: AES has about 20%, the nodes' write path 20%
 | An overwritten record was unreadable again after a permanent loss of slots | No bug: a lost dummy slot shows only when it is read, and a later block had bound it as its pad. So a loss at a pad provider can affect records that are stored up to one pad cycle after it. The run now waits for that cycle before it overwrites. |
 | Seed 35 put 12 GB in 35 s, and exceeded the run's limit | No livelock: it took 220,000 steps at the usual 56 KB, for 20,000 missed blocks. A read-back of 714 records leaves blocks waiting for a second, which raises the rounds' size for 30 s, and a new leader inherits that size. The rounds averaged 197 steps. **This cost of constant rounds is open.** The limit is now 4 GB and 100 KB per step instead of 12 GB, which is stricter below 80,000 steps. CI went from 36 seeds to 21 for its CPU time, so it no longer has that seed. |
 | An idle shard left a log extent without one column, in the first run that checked repair | [A bug](bugs/N-unrepaired-log.md), since fixed. I first blamed a damaged slot that kept the extent, but the seed had none. |
+| 8 of 1,811 seeds had unreadable records 30 s after a provider restored them, once half of the seeds were large | [A batch of returned slots waited for clients' steps](damaged-slots.md#later-fixes). All eight ended with a full batch and missing slots. A change of the engine changes a seed's run, so a scripted test keeps the case. |
 
 ## Not covered
 
-Gateways that all start from old disks and PostgreSQL servers are absent. The checkers of recovery, repair and erasure have no
-control on this engine, and the copy of a successor is checked only through the answers after a takeover.
+Gateways that all start from old disks and PostgreSQL servers are absent. The checkers of repair, erasure and disk use have [mutations](mutations.md#on-the-oblivious-engine) instead of controls, and the copy of a successor is checked only through the answers after a takeover.

@@ -41,3 +41,15 @@ Mutations 1 to 5, 9 to 11, 14, 15 and 18 were caught again. Mutations 6, 16 and 
 Mutation 12 took three attempts. Without the limit on an idle shard's writes, `SweepConvergenceTest` ran for five minutes
 and was stopped. With a target size of zero as well, 40 seeds passed, probably because the sweep of a small store stops at
 its open extent. It now makes every extent of an idle shard urgent.
+
+## On the oblivious engine
+
+Mutations 60 to 75 cover the invariants that had no control. All 16 were caught, each compiled over the unchanged classes; only 60 also ran through the script.
+
+| Mutation | First caught |
+| --- | --- |
+| 60, 64, 67 | At seed 0 |
+| 74; 63; 62 | At seed 1; 2; 4 |
+| 68, no deletions | Two seeds broke `NO_LEFTOVER_EXTENTS` before one broke `DISK_USE_IS_BOUNDED`. |
+| 65 and 66, early releases | At seed 0, by the next leader's own checks. I had expected `NO_DELETE_WHILE_REFERENCED` and `MAKES_PROGRESS`. |
+| 61, 69 to 73, 75 | By their scripted tests |

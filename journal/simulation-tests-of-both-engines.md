@@ -3,7 +3,7 @@
 **Problem.** The scripted tests of `tools/simulation` will be deleted with the paged engine. Each promise needs a test of the oblivious engine first.
 
 **Method.** The tests were matched by their names, and those without an evident counterpart were read. Tests in bold are ports with the paged limits.
-One allows more time: a provider that rejects puts stops the others' writes only once the jobs' lag and the backup's pads are used up, instead of after 2 s.
+One allows more time: a provider that rejects puts stops the others' writes only once the jobs' lag and the backup's pads are used up, instead of after 2 s. It bounds the items until then.
 
 | Promise | Paged test | Test now |
 | --- | --- | --- |

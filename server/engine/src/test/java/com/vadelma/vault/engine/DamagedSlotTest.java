@@ -285,11 +285,7 @@ class DamagedSlotTest {
         .isBetween(damage.getMaxKeptExtentCount() - 8, damage.getMaxKeptExtentCount());
     assertThat(fixture.execute(createFetch(1))).isInstanceOf(Outcome.Refused.class);
     setMissingItems(_ -> false);
-    // The slots return in batches, and each has the timeout.
-    while (damage.countSlots(SlotState.MISSING) > 0) {
-      long nextCount = Math.max(0, damage.countSlots(SlotState.MISSING) - 16_000);
-      runRoundsUntil(() -> damage.countSlots(SlotState.MISSING) <= nextCount);
-    }
+    runRoundsUntil(() -> damage.countSlots(SlotState.MISSING) == 0);
     fixture.scheduler.advanceTime(Duration.ofSeconds(35));
 
     fixture.checkAllRecords();

@@ -138,6 +138,13 @@ class FaultUnderLoadTest {
   void rejectingProviderStopsAllWritesUntilItRecovers() {
     var shard = new LoadedShard(3);
     shard.listNodes(3).forEach(node -> node.setRejectedRequests(Request.Put.class::isInstance));
+    int[] itemCount = {0};
+    shard.fixture.providers.setRequestListener(
+        (node, request) ->
+            itemCount[0] +=
+                node.provider() == 0 && request instanceof Request.Put put
+                    ? put.labels().size()
+                    : 0);
     // Jobs go on until the lag is used up, and the backup until its pads are.
     for (int seconds = 0;
         shard.fixture.execute(BackupFixture.createDelete(-1)) instanceof Outcome.Deleted;
@@ -146,13 +153,11 @@ class FaultUnderLoadTest {
       shard.runLoad(1000);
     }
     shard.takeAnswers();
-    int[] itemCount = {0};
-    shard.fixture.providers.setRequestListener(
-        (node, request) ->
-            itemCount[0] +=
-                node.provider() == 0 && request instanceof Request.Put put
-                    ? put.labels().size()
-                    : 0);
+    // Rounds stop within 4,096 steps, of under an item each. The pads last for under 1,024 puts.
+    assertThat(itemCount[0])
+        .as("the items in three copies until then")
+        .isLessThan(3 * (4096 + 1024));
+    itemCount[0] = 0;
 
     shard.runLoad(2000);
     shard.advanceSeconds(30);
