@@ -59,3 +59,16 @@ A node that has missed a write also gets no new array until it has stored a prob
 
 A limit of 250 ms for jobs that requests wait for was rejected. The jobs that create a shard are unpaced too, and cold nodes would lose their columns.
 With two such nodes a write lacks its quorum, and waits for the put's timeout of 3.5 s. Only the leader knows whether spares exist, and its probes show no fault at a node that answers them.
+
+## A stalled log batch
+
+A batch waited for two of its three nodes without a limit, and all later batches waited behind it. With 1% of all requests 200 ms late, that happens to one batch in 3,000,
+and the p99.9 of stores was 18 or 214 ms, by the seed. Its stores are now logged again in the next extent, which closes at another provider.
+
+| Trigger | Result |
+| --- | --- |
+| Six times the median latency of batches | Rejected by argument. A shared disk that stalls would get 19 MB of new pads just then. |
+| The same put again | Rejected. On a real connection it queues behind the first. |
+| **Six times the latency of the batch's own first copy, and at least 30 ms** | Chosen. A stall of all three nodes moves nothing. |
+
+It spends no provider's retry budget, because an empty budget refuses stores. Its own allows four moves, and then one in 5 s.

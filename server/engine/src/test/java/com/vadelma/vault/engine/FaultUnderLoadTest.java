@@ -86,7 +86,6 @@ class FaultUnderLoadTest {
 
   /** The provider has no write quorum, so its stalled batches must go to another one. */
   @Test
-  @ExpectedFailure(issue = "N-late-nodes-delay-requests", message = "to be less than")
   void noStoreWaitsForALateProviderWithoutSpareNodes() {
     var shard = new LoadedShard(3);
     var stores = new ArrayList<Answer>();

@@ -210,7 +210,7 @@ public final class JobScheduler {
   }
 
   /** Returns whether some job has used half of its lag, so that log entries should not wait. */
-  private boolean isLate() {
+  public boolean isLate() {
     for (JobAttempt attempt : attempts) {
       if (attempt.state != State.FINISHING
           && attempt.isLate(directory.getClock(attempt.job.provider()))) {

@@ -14,10 +14,12 @@ import com.vadelma.vault.engine.core.SizeLadder;
 import com.vadelma.vault.engine.jobs.JobScheduler;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.storage.ShardStorage;
+import com.vadelma.vault.storage.arrays.ArrayStore.BatchTransfer;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * SENT     -> PROPOSED  its closing shares and its pads are durable, all providers have replied
  *                       since it left, and all earlier batches are proposed
- * SENT     -> failed    its put or an earlier one failed, or a pad may be lost; its stores wait again
+ * SENT     -> failed    its put or an earlier one failed or stalled, or a pad may be lost; its stores
+ *                       wait again
  * PROPOSED -> applied   its blocks are dirty, and its stores are answered
  * </pre>
  */
@@ -40,6 +43,10 @@ public final class WriteAheadLog {
    * providers.
    */
   private static final int MAX_RETAINED_AGES = 8;
+
+  // A stalled batch wastes the rest of its extent's pads, so their number has a budget.
+  private static final long STALL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MAX_STALL_BURST = 4;
 
   private final LeaderContext context;
   private final Barrier barrier;
@@ -58,12 +65,16 @@ public final class WriteAheadLog {
 
   private long loggedBlockBound;
 
+  /** When the budget of stalled batches will be whole again. */
+  private long stallBudgetNanos;
+
   private static final class Batch {
     final BatchContents contents;
     final OpenLogExtent extent;
     final int firstCell;
     final int cellCount;
     final long ticket;
+    @Nullable BatchTransfer write;
     @Nullable WriteReceipt receipt;
 
     /** Whether the round whose log entry it should have shared has left. */
@@ -93,6 +104,7 @@ public final class WriteAheadLog {
     this.cache = cache;
     this.writes = writes;
     supply = new LogExtentSupply(context, proposer, storage, jobs);
+    stallBudgetNanos = context.nanoTime();
   }
 
   /** Returns whether stores wait for the write-back of the oldest dirty blocks. */
@@ -173,14 +185,15 @@ public final class WriteAheadLog {
     extent.unproposedBatchCount++;
     unappliedCells += cellCount;
     sentBatches.add(batch);
-    storage
-        .getArrays()
-        .writeLogBatch(
-            extent.extent,
-            batch.firstCell,
-            cellCount,
-            buffer,
-            receipt -> onBatchWritten(batch, receipt));
+    batch.write =
+        storage
+            .getArrays()
+            .writeLogBatch(
+                extent.extent,
+                batch.firstCell,
+                cellCount,
+                buffer,
+                receipt -> onBatchWritten(batch, receipt));
     context.metrics.addCount(Counter.LOG_BATCHES, 1);
     context.metrics.addCount(Counter.LOG_PAGES, cellCount);
     return true;
@@ -276,6 +289,10 @@ public final class WriteAheadLog {
     while (!sentBatches.isEmpty()) {
       Batch batch = sentBatches.element();
       WriteReceipt receipt = batch.receipt;
+      if (batch.write != null && batch.write.isStalled()) {
+        moveStalledBatches();
+        return;
+      }
       if (receipt == null || !barrier.hasContactedProviders(batch.ticket)) {
         return;
       }
@@ -288,6 +305,17 @@ public final class WriteAheadLog {
       } else {
         failSentBatches();
       }
+    }
+  }
+
+  /** The next extent closes at another provider. The stall spends no provider's retry budget. */
+  private void moveStalledBatches() {
+    long now = context.nanoTime();
+    long spentNanos = Math.max(0, stallBudgetNanos - now) + STALL_INTERVAL_NANOS;
+    if (spentNanos <= MAX_STALL_BURST * STALL_INTERVAL_NANOS && supply.countReadyCells() > 0) {
+      stallBudgetNanos = now + spentNanos;
+      sentBatches.forEach(batch -> supply.closeExtent(batch.extent));
+      failSentBatches();
     }
   }
 

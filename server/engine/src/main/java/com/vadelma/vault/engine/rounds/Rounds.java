@@ -105,9 +105,10 @@ public final class Rounds {
     if (log.isLogFull() || directory.hasDirtyBlockBeforeRefresh()) {
       excess = Math.max(excess, Math.min(UNBLOCKING_STEPS, dirtyCount + SizeLadder.MIN_SIZE - 1));
     }
-    // Only a finished job frees memory or the log. While one runs, more steps would only slow it
-    // down.
-    if ((isMemoryFull() || log.isRetainedLogLong()) && !jobs.hasUnfinishedJobs()) {
+    // Only a finished job frees memory or the log. More steps would slow down those that run,
+    // and pin more blocks. A long log blocks no store yet, so it waits only for late jobs.
+    if ((isMemoryFull() && !jobs.hasUnfinishedJobs())
+        || (log.isRetainedLogLong() && !jobs.isLate())) {
       excess = Math.max(excess, UNBLOCKING_STEPS);
     }
     return roundDown(Math.clamp(excess, 0, Command.Round.MAX_STEPS));

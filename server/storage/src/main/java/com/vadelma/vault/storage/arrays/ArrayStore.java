@@ -20,6 +20,12 @@ public interface ArrayStore {
     void setBytesPerSecond(double bytesPerSecond);
   }
 
+  /** The write of a log batch. */
+  interface BatchTransfer extends Transfer {
+    /** Returns whether one node has stored the batch long ago, and the others have not. */
+    boolean isStalled();
+  }
+
   /** Receives authentic values. {@code buffer} is reused after the call. */
   interface ValueSink {
     void acceptValue(int index, byte[] buffer, int offset);
@@ -85,7 +91,7 @@ public interface ArrayStore {
    *
    * @param onComplete runs as soon as a write quorum has synced, or with null if none can
    */
-  Transfer writeLogBatch(
+  BatchTransfer writeLogBatch(
       LogExtent extent,
       int firstCell,
       int cellCount,

@@ -14,12 +14,18 @@ import com.vadelma.vault.storage.nodes.StorageNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the closing shares of one log batch as one item, in whole copies. */
-final class LogBatchWrite implements ArrayStore.Transfer {
+final class LogBatchWrite implements ArrayStore.BatchTransfer {
   static final int CELL_BYTES = SHARE_BYTES + SlotCipher.OVERHEAD_BYTES;
+
+  private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** Relative to the first copy, so that a load which slows all nodes stalls no batch. */
+  private static final int STALL_LATENCY_MULTIPLE = 6;
 
   private final StoreContext context;
   private final ExtentName name;
@@ -28,6 +34,10 @@ final class LogBatchWrite implements ArrayStore.Transfer {
   private final Consumer<@Nullable WriteReceipt> onComplete;
   private final ColumnWrites columns;
   private long sentNanos;
+
+  /** The latency of the first copy, or -1. */
+  private long firstCopyNanos = -1;
+
   private boolean isEnded;
 
   LogBatchWrite(
@@ -84,6 +94,9 @@ final class LogBatchWrite implements ArrayStore.Transfer {
     if (isEnded) {
       return;
     }
+    if (firstCopyNanos < 0 && columns.getCompleteColumns() != 0) {
+      firstCopyNanos = context.table.nanoTime() - sentNanos;
+    }
     if (columns.hasLostQuorum()) {
       isEnded = true;
       onComplete.accept(null);
@@ -102,6 +115,14 @@ final class LogBatchWrite implements ArrayStore.Transfer {
       count += node != null && node.isVerified() ? 1 : 0;
     }
     return count;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return !isEnded
+        && firstCopyNanos >= 0
+        && context.table.nanoTime() - sentNanos
+            > Math.max(MIN_STALL_NANOS, STALL_LATENCY_MULTIPLE * firstCopyNanos);
   }
 
   @Override

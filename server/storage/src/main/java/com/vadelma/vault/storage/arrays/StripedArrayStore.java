@@ -67,7 +67,7 @@ public final class StripedArrayStore implements ArrayStore {
   }
 
   @Override
-  public Transfer writeLogBatch(
+  public BatchTransfer writeLogBatch(
       LogExtent extent,
       int firstCell,
       int cellCount,
