@@ -63,9 +63,9 @@ public record ShardSettings(
   public enum PadFormat {
     FULL(1008),
     /**
-     * The seed from which a gateway expands the pad. In a model, the providers then store 4.8 times
-     * the records' bytes instead of 19.8. It is not the default because the product's requirements
-     * ask for four shares of full length. Select it if disk space matters more than that; see
+     * The seed from which a gateway expands the pad. In a model, the providers then store about a
+     * fifth of the bytes. It is not the default because the product's requirements ask for four
+     * shares of full length. Select it if disk space matters more than that; see
      * journal/engine-ciphers.md.
      */
     SEED(PAD_SEED_BYTES);
@@ -106,7 +106,7 @@ public record ShardSettings(
   public static final String REMOVED_KEY = "forward_writes";
 
   public static final double DEFAULT_PAD_POOL_FRACTION = 0.25;
-  public static final double DEFAULT_DUMMY_RATIO = 1.5;
+  public static final double DEFAULT_DUMMY_RATIO = 2.5;
   public static final int PAD_SEED_BYTES = 32;
   public static final int MAX_DATA_PIECES = 4;
   public static final int PARITY_PIECES = 2;
