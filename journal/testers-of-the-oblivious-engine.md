@@ -74,3 +74,64 @@ a repeated ETag and an unreadable record. It detected each in 20 of 20 records.
 3. **SIGTERM of the leader** refused 167 requests with `provider_unavailable` in the successor's first second. One repetition on 44f2f1bd refused none of 40,750.
 4. **A new leader refused stores with `disk_full`** on disks with 67 GB free, 230 times in three runs. Nodes that had not replied yet counted as having no space.
    44f2f1bd fixes it, and none of run 6's 27 leaders did so.
+
+## The providers and recovery
+
+No run lost a record outside a recovery's loss window, undid a delete or gave a wrong answer, and the reading found no way to.
+
+### Reading
+
+It covered the inventory, repair, placement, array transfers and the backup in `storage`; `damage`, `refresh` and `backup` in `engine`; and `recover`.
+It also covered every change of the servers' and commands' code from 871ed35c to 613762d0, but not the provider node's older code. These suspicions were wrong:
+
+| Suspicion | Why it is safe |
+| --- | --- |
+| The read thread and a refill share a `Permutation`, and a race selects another slot, which authenticates. | It is immutable, and the map of permutations stays on the shard's thread. |
+| A new leader holds an unpinned copy of a block that the directory pins, and evicts it before its job. | The refill pins every block of the window, also a cached one. Jobs wait for the refill. |
+| The refresh after deletes needs no new event, so an idle shard repeats it for ever. | Its arrays are sized for the shortened cycles, well below the factor of 2 that starts one. |
+| The repair of colocated pieces writes colocated ones again. | The width follows from the operator with the fewest machines, and placement puts machines before health. |
+| A second recovery replays the old backup from a node's old disk. | Positions skip 2^32 at a recovery, and a batch must continue the restored checksum. |
+| A delete of an absent record is acknowledged before an earlier delete of unknown outcome is backed up. | It is a log entry too, and waits for the proof of everything before it. |
+
+### Runs
+
+Each run had three gateways, which ran their own jobs, and seven nodes per provider (4+2 and a spare). Those and three closed-loop generators shared 8 cores.
+The cache was 8 MiB per gateway, and the erasure deadline 100 s. Each fault ran once, in the order given. The mean rate includes all outages.
+
+| Run | Build, pads | Shards, blocks | Faults | Operations | Per second: mean, median, peak | Fetches that missed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7 | d8f6a934, full | 2, 54,000 | One empty, two rolled-back and one corrupted disk (360 sectors), each in another provider, and then a paused leader. Two nodes each of two providers down for 14 s, of which one pair returned empty. A silent provider. One old gateway disk. A drain, after which the drained node and another were wiped. `recover` with one node of each provider down. | 1,123,766 | 4,519, 5,007, 9,196 | 31% |
+| 8 | 8e70ad7d, seed | 3, 80,000 | Power loss of everything with unsynced writes undone, and one empty disk in each provider. During a bulk delete: another power loss, all gateways on old disks, and `recover --replace-state`; 53 s after that loss, a second `recover` with one node of each provider down. The refresh after deletes. A paused and a cut-off leader. | 626,655 | 1,393, 709, 5,543 | 27% |
+
+Run 7 sustained thousands of operations a second. Run 8 did so only between its three restarts, and had 3,400 to 4,500 shortly before each.
+
+The checker splits a record's history at each recovery. Each part must be linearizable from a state that no acknowledged delete has replaced, nor a store that was acknowledged before the printed time.
+It detected an undone delete and the loss of such a store in 20 of 20 altered records each. Keys whose first result fell within 6 s of a recovery's crash were not repeated.
+
+For erasure, random 32-byte strings were sampled from the nodes' files every 10 s, and searched for in their final files. The search found 78% and 62% of the newest ones.
+
+### Promises
+
+| Promise | Result | Evidence |
+| --- | --- | --- |
+| Durable with one lost, old or corrupted disk per provider, also in a power loss | Held | 73,426 records read back. No answer was `page_unreadable`, and no sample of the metrics had a kept extent. |
+| Two lost disks of one provider lose nothing after a healthy `status` | Held | Once, without a change of leader before the repair |
+| Linearizable; deleted stays deleted; bytes, media type and ETag are those of one store | Held | 1,394,730 operations, 734,210 fetches |
+| A refusal has no effect; an unknown outcome applies at most once; keys return their first result | Held | 117,832 refused and 4,173 unknown writes; 62,511 repetitions |
+| `recover` undoes no acknowledged delete | Held | Three recoveries. 5,171 deletes were acknowledged from 1 s before the printed times on. |
+| `recover` loses under 1 s of stores, and none before the printed time | Held | The last write was acknowledged 0.07 to 0.14 s after that time. 26 records needed a loss within the window. |
+| `recover` works with one node of each provider down | Held | Twice; the command took 5 and 6 s. |
+| Old directories refuse everything with `recovery_required`, and delete nothing | Held | None of 12,145 responses was an answer, and the recovery was complete. |
+| One gateway with an old disk catches up | Held | Once |
+| Service continues with two nodes of a provider down, given a spare | Held | No request was refused, at over 5,000 a second. |
+| Clients go on during a drain, and a drained node holds nothing that is needed | Held | 25 s without a refusal |
+| No answer during a provider's outage | Held | 36,476 requests |
+| Redundancy returns, and no process exits | Held | `status` was healthy within 28 s of each wait's start. |
+| Old data leaves the disks within the deadline, and before `erased_before` | Held | Of 50,199 samples that were 60 s old or more, only 8 of a write probe remained. Load replaced the extents, so no refresh for the deadline ran. |
+| Erasure on an idle shard or on gateways; no label is reused after `recover`; unlinkability; lying nodes; a provider's rollback; full disks; splits; workers; PostgreSQL; credentials; the audit log | Not checked | |
+
+### Observations
+
+1. **Two write probes, 1.1 MB of random bytes, stayed on one node** for at least 125 s, from about the time of a provider's outage. A probe's deletion is sent once, and only the next probe repeats it. They hold no data.
+2. **After the second recovery of run 8, the rate stayed under 1,000 a second for 20 s,** during the refresh. Clients' connection attempts failed, and few requests were refused.
+   About 1,500 clients were reconnecting to cold JVMs on the same 8 cores. The other two recoveries reached 2,000 within 10 s of service. The cause was not traced.
