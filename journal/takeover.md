@@ -61,7 +61,7 @@ until the refill ends, now request and authenticate the slots. The shard's threa
 
 **The replay.** A checkpoint was due once the log had grown by the checkpoint's size, which is 400 MB on a full shard. But this engine's log has only 15 bytes per operation, counted in virtual time, and applying it takes
 [2% of a thread](engine-directory.md) at 13,125 operations/s. So a restart could replay 34 minutes of traffic, calculated at 41 s. A checkpoint is now due after 64 MiB, or an eighth of its size if that is more.
-That is calculated at up to 7 s of replay, for a checkpoint every 6 minutes: 1.2 MB/s at each replica. Shards of under 600,000 records are unaffected.
+That is a checkpoint every 6 minutes, or 1.2 MB/s at each replica. Shards of under 600,000 records are unaffected.
 
 **The transfer to the preferred leader** came at the refill's end, when the jobs had no lag left, and made them start again. It now waits until the jobs that waited for the refill have finished.
 
@@ -81,3 +81,30 @@ One shard of 100,000 records with seeded pads ran at 3,000 operations/s with ret
 
 In the first row's transfer, the old leader ended its operations in 22 ms, the election took 127, the epoch's first entry 34, the listings 31 and the first pads 132.
 **So the target of 100 ms is missed.** The election alone exceeds it, in a process whose Raft leader code has never run.
+
+### A full shard on separate machines
+
+One run each, without the earlier checkpoints and the rule for a cut link. The build also had a thread for the reads of rounds and a new schedule, so no gain belongs to one change.
+
+| Event | Before | After | Target |
+| --- | --- | --- | --- |
+| A planned return, without retries | 2,011 failures at 6,560/s, and 2,760 at 13,125/s | No failure at 13,125/s. No answer for 0.58 s, and waits of up to 1.26 s. | No failure: met. 100 ms: **missed**. |
+| The leader is killed at 13,125/s | Fetches waited up to 11.6 s. | No error. Stores waited up to 1.7 s, and fetches up to 2.9 s. | 2 s: **missed** for fetches |
+| Everything is killed, at 6,560/s | 43 s, with a refill of 21 s | **55 s,** with a refill of 13.5 s | 30 s: **missed** |
+
+After the kill, the new leader had 1.2 to 1.6 of its 8 cores idle, and its JIT compilers still took about 1.7.
+
+| The restart's phase | Seconds | Limited by |
+| --- | --- | --- |
+| The processes start | 7 to 10 | Mostly the main thread, which first touches the heap |
+| The checkpoint is loaded, and a leader elected | 4 to 7 | |
+| 100 MB of Raft log are replayed | 27 | The shard's thread, which was 98% busy |
+| The refill | 13.5 | Probably the leader's link: it received 290 to 345 MB/s, a probe's round trip was 89 ms, and the job threads were a third busy. |
+
+So the replay costs 270 ns per byte, where 100 was calculated. With checkpoints after 64 MiB it takes up to 18 s, and a restart 28 to 46 s; that is calculated.
+To stay under 30 s, a full shard needs a checkpoint about every 30 s, or a faster replay together with a smaller refill. Neither was built, since the effect of frequent checkpoints on the p99 is not measured.
+
+### Slow gateways
+
+The independent scripts for a leader's slow disk, its packet loss, another credential's attachments and imports, and a failed transfer each passed once on this engine, and so did their controls.
+The import raised the other credential's p99 1.1 times, and 1.6 times in its control.
