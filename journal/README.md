@@ -150,6 +150,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Independent readings of the oblivious engine](reviews-of-the-oblivious-engine.md)
 - [Independent tests of the oblivious engine](testers-of-the-oblivious-engine.md)
 - [The acceptance tests on the oblivious engine](acceptance-on-oblivious-engine.md)
+- [The bug cases on the oblivious engine](cases-on-the-oblivious-engine.md)
 - [Faults that never end, in the simulation](lasting-faults.md)
 - [Checking that the shard thread's work is bounded](bounded-work-check.md)
 - [Keeping the mutations alive](mutations.md)
