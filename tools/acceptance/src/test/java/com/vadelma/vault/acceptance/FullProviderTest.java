@@ -2,10 +2,16 @@ package com.vadelma.vault.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.ShardSettings;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +20,9 @@ import org.junit.jupiter.api.Test;
 class FullProviderTest {
   /** An empty shard of the oblivious engine reserves about 105 MiB at each provider. */
   private static final long CAPACITY_MIB = TestCluster.IS_OBLIVIOUS ? 320 : 32;
+
+  /** About what a node of this size reserves by itself. */
+  private static final long RESERVE_MIB = 32;
 
   private static final int BATCH_RECORDS = 1000;
   private static final int BODY_BYTES = 4000;
@@ -28,12 +37,7 @@ class FullProviderTest {
     try (var cluster = TestCluster.start(options)) {
       var stored = new ConcurrentHashMap<String, byte[]>();
       var refusals = new ConcurrentHashMap<String, ApiResponse>();
-      for (int batch = 0;
-          refusals.values().stream().noneMatch(FullProviderTest::isDiskFull);
-          batch++) {
-        assertThat(stored.size() * (long) BODY_BYTES).isLessThan(CAPACITY_MIB << 20);
-        storeWithoutRetry(cluster, "full" + batch, stored, refusals);
-      }
+      storeUntilFull(cluster, "full", stored);
       for (int batch = 0; !reportsFullDisk(cluster); batch++) {
         assertThat(batch).as("batches of stores until status reports the refusals").isLessThan(10);
         storeWithoutRetry(cluster, "more" + batch, stored, refusals);
@@ -51,7 +55,59 @@ class FullProviderTest {
       cluster.storeRecords(added);
       stored.putAll(added);
       cluster.assertRecords(stored);
+      if (TestCluster.IS_OBLIVIOUS) {
+        storeUntilFull(cluster, "again", stored);
+        readWhileNodesAreLowOnSpace(cluster, stored);
+      }
     }
+  }
+
+  private static void storeUntilFull(
+      TestCluster cluster, String idPrefix, Map<String, byte[]> stored) {
+    var refusals = new ConcurrentHashMap<String, ApiResponse>();
+    for (int batch = 0;
+        refusals.values().stream().noneMatch(FullProviderTest::isDiskFull);
+        batch++) {
+      assertThat(stored.size() * (long) BODY_BYTES).isLessThan(CAPACITY_MIB << 20);
+      storeWithoutRetry(cluster, idPrefix + batch, stored, refusals);
+    }
+  }
+
+  /**
+   * Small shards refuse growth while their nodes are half empty, since the estimate of their arrays
+   * has fixed margins. So this leaves provider 0 only its reserve for two more passes.
+   */
+  private static void readWhileNodesAreLowOnSpace(TestCluster cluster, Map<String, byte[]> stored)
+      throws IOException {
+    cluster.assertRecords(stored);
+    List<String> names = cluster.nodes.getProviderNodeNames(0);
+    File directory = cluster.nodes.getDataDirectory(names.getFirst()).toFile();
+    long usedBytes = ProviderDisks.listFiles(directory).mapToLong(File::length).sum();
+    long capacityBytes = usedBytes + (RESERVE_MIB << 20);
+    // This reserve keeps the nodes low on space, whatever their compaction frees.
+    restartWithCapacity(cluster, names, capacityBytes, capacityBytes);
+
+    cluster.assertRecords(stored);
+    cluster.assertRecords(stored);
+
+    assertThat(names)
+        .map(name -> Files.readString(cluster.nodes.getLogFile(name)))
+        .allMatch(log -> log.contains("Space is low"));
+  }
+
+  private static void restartWithCapacity(
+      TestCluster cluster, List<String> names, long capacityBytes, long reserveBytes)
+      throws IOException {
+    cluster.nodes.killNodes(names);
+    for (String name : names) {
+      Path file = cluster.nodes.getNode(name).bundleDirectory().resolve(ProviderConfig.FILE_NAME);
+      Json.writeFileDurably(
+          file,
+          Json.readFile(file, ObjectNode.class)
+              .put("capacity_bytes", capacityBytes)
+              .put("reserve_bytes", reserveBytes));
+    }
+    cluster.restoreNodes();
   }
 
   private static boolean reportsFullDisk(TestCluster cluster) {
