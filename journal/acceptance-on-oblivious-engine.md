@@ -17,53 +17,110 @@ The variable goes with the `engine` setting.
 | A system property that `TestCluster` reads | It misses the tests that run `init`, `cluster start` or `demo` as commands, the fault scenarios, and scripts outside the project. |
 | Reading the variable in `Deployment.create` | Tests that pass a whole `ShardSettings` set every key, and so would select the paged engine again. |
 
-## Conditions
-
-Two clusters and a build shared six cores of a host that was over twice as slow as usual. A gateway took up to two minutes to start, and a class
-up to nine times its usual wall time in CPU-seconds. So the runs show function and not speed, and there was time for only a part of the classes.
-Most ran before the splits, the workers and the comparison of gateways were merged, so **the gate needs one more run of the whole module**.
-
 ## Results
 
-| Class | Result on the oblivious engine |
+The whole module ran once on 871ed35c, three classes at a time on eight cores each, which other clusters shared. It passed 300 tests, failed 18 and skipped 11.
+The last column is one run of the class after the change. **The whole module has not run again since.**
+
+| Failed | Cause | Change | Now |
+| --- | --- | --- | --- |
+| `StoredDataTest`, 12 | The fixtures hold paged data, and the test gave them the default engine. | The fixtures name their engine. `ConvertedFixtureTest` opens them on the oblivious one. | STORED_RESULT |
+| `RepairTest.rolledBackNodeCatchesUpAndDropsDeletedExtents` | [A missed marker](#a-missed-marker) | In the product | Passes unchanged |
+| `RepairTest`, 2 more | They expect a repair under the same labels. | [Replaced](#tests-of-the-paged-engines-mechanisms) | Pass |
+| `ClusterGrowthTest` | `verify leakage --provider-logs` was missing. | [In the product](#existing-request-logs) | Passes unchanged |
+| `SharesTest.rolledBackProviderCausesRefusalsAndNeverOldData` | Its 1.4 MB of records fit the least cache of 4 MiB, so no fetch failed, which is its control. | 2,800 records instead of 700: 1.3 times the cache on either engine | Passes |
+| `DrainTest.leadershipLeavesAndReturnsWithoutAFailedRequest` | A request got 503 `overloaded`, and in an earlier run `provider_unavailable`. | [In the product](takeover.md) | DRAIN_RESULT |
+
+Earlier runs of single classes had found three more defects:
+
+| Test | Defect |
 | --- | --- |
-| `RecoveryTest` | Passes unchanged. The oldest lost store was 89 ms old. |
-| `PostgresqlLifecycleTest` | Passes unchanged, with [the refresh of idle shards](engine-postgresql.md). The server holds pads and closes log batches, but closes no array. |
-| `PostgresqlProviderTest` | 16 of 17 pass unchanged, a failover included. `rowsAreSweptAndShowNoSizeContentOrCommonLabel` expected one length of rows; its adapted form has not run. |
-| `MonitoringTest`, `AvailabilityTest`, `BatchFetchTest`, `ExamplesTest`, `FhirClientTest`, `Http2HeaderTest`, `RestoreReplanningTest` | Pass unchanged |
-| `OperationsTest` | 3 of 4 pass. **`rollingRestartGivesClientsNoError` fails**; see below. |
-| `SharesTest` | 3 pass with a larger capacity, and one is replaced. **`rolledBackProviderCausesRefusalsAndNeverOldData` fails**; see below. |
-| `FullProviderTest` | Passes with a larger capacity |
-| `KeyRotationTest` | Adapted. It passed the rotation and the retirement, and then found [a retired key in a heap](bugs/N-former-leader-keeps-slot-key.md), and passes since that fix. |
-| `ErasureTest`, `LyingNodeTest`, `ShrinkingStoreTest` | Replaced; `ArrayErasureTest` passes |
-| `ObliviousRecordsTest`, `ObliviousRefreshTest` | Select the engine themselves, and run in CI |
-| `ForgedBackupTest`, `LayeringTest`, `MarkdownLinksTest`, `MembershipExitCodeTest`, `PostgresqlIdentityTest`, `PostgresqlStandbyTest`, `SplitCommandTest` | Start no shard |
-| `RepairTest` | Not run. By reading, `twoEmptyNodesRebuildTheirPiecesFromTheOtherFour` and `scrubFindsBitRotAndRepairRestoresTheShare` expect a repair under the same labels, which is the paged engine's. |
-| `AccessAndAuditTest`, `AuditRetentionTest`, `BenchTest`, `BulkCommandsTest`, `CommandOutputTest`, `CredentialIssueTest`, `LongConditionsTest`, `DescriptorLimitTest`, `DrainTest`, `GeneratedClientTest`, `ImportRoundTripTest`, `LimitsTest`, `LostGatewayDiskTest`, `MediaTypeTest`, `MembershipTest`, `MissedRevocationTest`, `NpmFhirClientTest`, `OpenApiTest`, `PackageTest`, `PostgresqlFailoverTest`, `ProviderNodeTest`, `RecoveryCopyTest`, `RestartRuleTest`, `RevocationTest`, `ZoneTest` | Not run |
-| `ShardSplitTest`, `ClusterGrowthTest`, `StoredDataTest` | Not run here; they belong to the splits and to the conversion |
+| `OperationsTest`'s rolling restart exceeded five minutes | A shard in use repaired a node that replies only after `node_replacement_seconds`, so each took 75 s. Repair now starts after 5 s. |
+| `KeyRotationTest` | [A retired key stayed in a heap](bugs/N-former-leader-keeps-slot-key.md). |
+| `PostgresqlLifecycleTest` | Erasure needs [a refresh of idle shards](engine-postgresql.md). In that test the server holds pads and closes log batches, but closes no array. |
 
-`vadelma demo` was not ready within its 180 s as the third cluster on those cores. Beside only a build, it passes.
-
-**The rolling restart** exceeded the five minutes of a command. Each provider node took 75 s, because `safe-to-stop` waits for complete redundancy, and
-a shard in use repairs a node that replies only after `node_replacement_seconds`. That delay keeps late columns from causing repairs, but a node that
-has been unreachable needs none. Repair now starts after 5 s, which `StatusTest` checks in virtual time.
-
-**The rolled-back provider** caused no wrong answer, but no `page_unreadable` either, which the test demands as its control. The likely cause is that its
-1.4 MB of records fit the engine's least cache of 4 MiB. The test needs more records, or a restart of the gateways. The engine's `ProviderLossTest` checks the promise in virtual time.
+Six cores on a slow host had shown function only: a gateway took two minutes to start, and `vadelma demo` missed its 180 s.
 
 ## Tests of the paged engine's mechanisms
 
-`@PagedEngineOnly` skips a test when the variable is set, and `@ObliviousEngineOnly` unless it is. `TestCluster.IS_OBLIVIOUS` selects a value.
+`@PagedEngineOnly` skips a test when the variable is set, and `@ObliviousEngineOnly` unless it is. `TestCluster.IS_OBLIVIOUS` selects a value. Every replacement runs on real processes.
 
 | Test | Promise | On the oblivious engine |
 | --- | --- | --- |
 | `ErasureTest` | Shares and pad seeds leave every file by the deadline, and `erased_before` follows. | `ArrayErasureTest`, with the same deadline. It searches for every item of the shard, the records' salts and the seeds, and also checks that an idle shard then writes nothing. |
-| `SharesTest.fourSharesFromTheDisksOpenAndAnyThreeDoNot` | Four shares give the record, and three do not. | `BlockWorkload.verifyAllBlocks` of the jobs' tests, on providers in memory |
-| `LyingNodeTest` | Invented extents stop neither a leader nor a recovery. | The engine's `RecoveryTest.inventedExtentsChangeNeitherARecoveryNorALeadersCheck`, in virtual time |
-| `ShrinkingStoreTest` | After deletes, space returns and writes stop. | `SpaceReturnTest`: 256,024 slots fall to 81,088. **It is weaker:** an idle shard frees the space only with the refresh for the erasure, and the paged engine within two minutes. |
-| The capacities of `FullProviderTest` (32 MiB) and `SharesTest` (64 MiB) | A full provider loses nothing, and overwrites use bounded space. | 320 and 256 MiB, since an empty shard reserves about 105 MiB at each provider |
+| `SharesTest.fourSharesFromTheDisksOpenAndAnyThreeDoNot` | Four shares give the record, and three do not. | `fourSharesOfTheLogOrOfArraysOpenAndAnyThreeDoNot` reads both forms from the nodes' files, with the keys and the backup's directory. |
+| `RepairTest.twoEmptyNodesRebuildTheirPiecesFromTheOtherFour` | Two lost nodes of a stripe are repaired with the right bytes. | `stripesOfTwoEmptyNodesAreRewrittenAndSurviveTheLossOfTwoOthers` then empties two more nodes, and reads with cold gateways. |
+| `RepairTest.scrubFindsBitRotAndRepairRestoresTheShare` | Corruption that no client reads is found and repaired. | `scrubFindsBitRotAndRepairRewritesEachCorruptExtent` |
+| `LyingNodeTest`'s labels | Invented extents stop neither a leader nor a recovery, and are reported. | The same test with this engine's labels. It needed the warning, which the engine lacked. |
+| `ShrinkingStoreTest`'s bound of 12,970 pages | Within two minutes of the deletes, space returns and writes stop. | The same test, with 220,000 slots at all providers. That bound was calculated before the first run; see [below](#space-after-deletes). |
+| `SharesTest`'s capacity of 64 MiB | Nodes receive over twice their capacity, and use under half. | 192 MiB. A node received 506 MiB and used 76, and the test now asserts both. |
+| `FullProviderTest`'s capacity of 32 MiB | A full provider loses nothing, serves fetches, and accepts stores after deletes. | 320 MiB, since an empty shard reserves about 105 MiB. [A last phase](#a-full-provider) leaves a provider only its reserve. |
 | `KeyRotationTest`'s search for a label key | No retired key stays in a heap. | It searches for a slot key. |
-| `PostgresqlProviderTest`'s single length of rows | Rows show no record's size. | Every length is one of the rounded sizes of items, log batches and the backup. |
+| `PostgresqlProviderTest`'s single length of rows | Rows show no record's size. | Every length is a rounded size of items, log batches or the backup, and an array's item must be among them. |
+
+## A missed marker
+
+After a node's restart, one extent had 41, 42 and 42 items for two minutes, with no backlog. The backup did not count a missed marker as an incomplete copy, since a marker has no body.
+But a delete is acknowledged on two providers' markers, so they need their copies. The failed run did not record the extent's kind. `BackupTest.markerThatANodeHasMissedGetsItsThirdCopy` shows the same state without the fix.
+Exempting markers in the test was rejected. The cost is a full backup after a node has missed only markers.
+
+## Space after deletes
+
+Arrays shrink only at their next job, and an idle shard has none. So space returned with the refresh for the erasure, after 12 hours.
+A refresh now starts when the pad arrays have over twice the slots that a scheduled job would give them. That follows from N, which is public.
+
+| `SpaceReturnTest`: 10,000 records, of which 500 stay | Stored slots after a minute |
+| --- | --- |
+| Before | 256,024 |
+| A refresh at once, with shortened cycles | 132,288 |
+| A refresh once N has been steady for 5 s, and two spare log extents instead of the load's four | 117,952 |
+| **That, with shortened cycles** | 77,376 |
+
+- **A refresh alone is not enough.** An array has dummy slots for the steps until its next job, and the cycles were fixed for the large shard. `StartRefresh` now limits them to the present period. That only makes jobs earlier, so no array overflows.
+- **My first trigger fired in the middle of the deletes,** and the arrays then ended just under the factor of two.
+- A factor of two does not fire after a split in halves. No large shard has been measured.
+
+`ShrinkingStoreTest` fell from 673,664 slots to 94,144, and its writes had stopped 25 s after the deletes.
+
+## A full provider
+
+With 320 MiB, stores were refused when the fullest node's files had 111 MiB. After two reads and an overwrite of all records they had 167 MiB, so no node came near its reserve.
+
+| Attempt to restore the pressure | Result |
+| --- | --- |
+| All nodes get their files' size / 0.9, before the deletes | Reads go on while nodes are low on space. Stores stay refused after the deletes, rightly: that capacity is below two empty shards' estimate. |
+| One provider gets its files' size / 0.95, which leaves 10 MiB | Jobs filled the nodes, and fetches were still refused a minute later. That is below the node's reserve, where the docs promise only that nothing is lost. It was not traced. |
+| One provider gets its reserve of 32 MiB, and its old capacity back before the deletes | Reads pass. **Stores stayed refused after the deletes.** |
+| **The same as a last phase, after the store is full again** | Passes |
+
+The third attempt shows an open defect, whose cause is calculated and not traced. A node reports dead bytes as neither used nor spare, and keeps as many as it has live bytes. Overwrites therefore look like
+[a lower capacity](bugs/N-stale-growth-allowance.md), and deletes no longer make room. The test's first phases pass with a calculated margin of 3%. A node should count as spare what compaction can free.
+That changes the sizing of the paged engine's sweep, so it waits for that engine's deletion.
+
+## Existing request logs
+
+`verify leakage --provider-logs` and `--cluster` make the checks that hold for any workload: labels are random, written once and at one provider, gets are sorted, sizes are public, and no slot is read by two rounds.
+
+- A hedge reads a position from the other columns of its stripe, whose own rounds may read it again. A repetition is excused only if over k columns were read there, which needs parity and so a hedge. Only synthetic logs have tested that.
+- A log does not name a document's owner. An owner counts as one if it puts no array, log batch or backup. Its items must have one size, and may be put again.
+- The sizes of the backup's items are not checked. The tests of positions and ages need one shard with whole copies, which `ProviderLogsTest` starts.
+
+## Cost
+
+The module took 18,700 CPU seconds, against 15,100 on the paged engine on another day. That fills 32 cores for 10 minutes, and the fault scenarios' 8,500 for 4.5 more.
+**So CI cannot end within 15 minutes by scheduling alone,** and no test has been made cheaper yet.
+
+| `SharesTest`, by thread | CPU seconds of 304 |
+| --- | --- |
+| Compilers | 65 |
+| The nodes' network threads | 52 |
+| The nodes' writers | 30 |
+| Jobs | 25 |
+| The shard | 22 |
+| Main threads, which start the processes | 27 |
+
+That class writes 6 GB, and a new shard about 0.5 GB with three copies. So the first arrays cost a calculated 7 CPU seconds per shard, where the cheapest class with a cluster of its own takes 144.
+They are not the main cost, although they were the first suspect. Untried: C2 for provider nodes, which now move many more bytes, and merging the classes that select this engine with those that then repeat them.
 
 ## Gaps in the reports, found by reading
 
@@ -74,13 +131,3 @@ has been unreachable needs none. Repair now starts after 5 s, which `StatusTest`
 | The erasure alert used the oldest extent's age, which grows without end on an idle shard. | The age is limited to the time since the shard last held no dead data. |
 | The space check of drains and splits assumed equal bytes at all providers. With seeded pads, the closing provider holds many times more. | It uses the leaders' own estimate for each provider. |
 | `status`, `safe-to-stop` and the space check assumed 8+2 stripes from 11 machines. | They use 4+2. |
-
-## On eight cores
-
-Eighteen classes ran once on 00221005, unchanged, each on eight cores.
-
-| Classes | Result |
-| --- | --- |
-| `OperationsTest` with its rolling restart, `MembershipTest`, `ShardSplitTest`, `BulkCommandsTest`, `AccessAndAuditTest`, `RestartRuleTest`, `RecoveryCopyTest`, `RevocationTest`, `LostGatewayDiskTest`, `ZoneTest`, `PostgresqlFailoverTest`, `LimitsTest`, `MediaTypeTest`, `OpenApiTest`, `BenchTest`, `DescriptorLimitTest` | Pass |
-| `ClusterGrowthTest` | **Fails** in its last step, after the records and the shards were checked: `verify leakage --provider-logs` exists only for the paged engine. |
-| `DrainTest` | **`leadershipLeavesAndReturnsWithoutAFailedRequest` fails:** a store got 503 `provider_unavailable`. It is not traced. On separate machines, [a transfer to a gateway that had just started](time-table-one-shard.md#faults) failed requests too. |

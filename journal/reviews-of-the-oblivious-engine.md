@@ -33,7 +33,5 @@ They ran nothing. The simulation and the leakage suite had found none of these.
 
 ## Tests that are weaker on this engine
 
-A fifth reader compared every changed test. No assertion for the paged engine is weaker. These must be restored before the default changes:
-
-- `SpaceReturnTest` lacks the two minutes of `ShrinkingStoreTest`. Two acceptance tests have only replacements in memory, two have 4 to 10 times the capacity, and the check of PostgreSQL's row lengths passes without rows.
-- CI runs neither the four scenarios of slow gateways, nor `ArrayErasureTest`, nor a split of a real cluster.
+A fifth reader compared every changed test. No assertion for the paged engine is weaker. The acceptance tests' checks [are restored](acceptance-on-oblivious-engine.md#tests-of-the-paged-engines-mechanisms).
+Until the default changes, CI runs neither the four scenarios of slow gateways, nor the oblivious forms of the acceptance tests, nor a split of a real cluster on this engine.

@@ -18,7 +18,8 @@ These are known from reading, or from the simulation's counts:
 - A provider with six nodes, of which two are dead, takes no writes.
 - An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.
 - A provider that lists data that it no longer serves can lose a store that is evicted before rounds meet the loss.
-- A planned change of leader [can refuse requests](acceptance-on-oblivious-engine.md#on-eight-cores). `DrainTest` shows it, but CI runs that class only on the paged engine.
+- A planned change of leader [can refuse requests](acceptance-on-oblivious-engine.md#results). `DrainTest` shows it, but CI runs that class only on the paged engine.
+- On a full store that has been overwritten, [deletes may not end `disk_full`](acceptance-on-oblivious-engine.md#a-full-provider), since nodes do not report dead bytes as spare. Adding capacity does.
 - Leaders that all last under a second delay erasure.
 - [Independent readings](reviews-of-the-oblivious-engine.md#open-and-without-tests) found 15 more, five of them in the conversion and eight leaks. [The leader](engine-leader.md#open) has three more.
 
