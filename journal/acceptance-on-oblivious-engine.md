@@ -24,12 +24,12 @@ The last column is one run of the class after the change. **The whole module has
 
 | Failed | Cause | Change | Now |
 | --- | --- | --- | --- |
-| `StoredDataTest`, 12 | The fixtures hold paged data, and the test gave them the default engine. | The fixtures name their engine. `ConvertedFixtureTest` opens them on the oblivious one. | STORED_RESULT |
+| `StoredDataTest`, 12 | The fixtures hold paged data, and the test gave them the default engine. | The fixtures name their engine. `ConvertedFixtureTest` opens them on the oblivious one. | Not run again with the variable |
 | `RepairTest.rolledBackNodeCatchesUpAndDropsDeletedExtents` | [A missed marker](#a-missed-marker) | In the product | Passes unchanged |
 | `RepairTest`, 2 more | They expect a repair under the same labels. | [Replaced](#tests-of-the-paged-engines-mechanisms) | Pass |
 | `ClusterGrowthTest` | `verify leakage --provider-logs` was missing. | [In the product](#existing-request-logs) | Passes unchanged |
 | `SharesTest.rolledBackProviderCausesRefusalsAndNeverOldData` | Its 1.4 MB of records fit the least cache of 4 MiB, so no fetch failed, which is its control. | 2,800 records instead of 700: 1.3 times the cache on either engine | Passes |
-| `DrainTest.leadershipLeavesAndReturnsWithoutAFailedRequest` | A request got 503 `overloaded`, and in an earlier run `provider_unavailable`. | [In the product](takeover.md) | DRAIN_RESULT |
+| `DrainTest.leadershipLeavesAndReturnsWithoutAFailedRequest` | A request got 503 `overloaded`, and in an earlier run `provider_unavailable`. | [In the product](takeover.md) | Not run again here |
 
 Earlier runs of single classes had found three more defects:
 
@@ -53,7 +53,7 @@ Six cores on a slow host had shown function only: a gateway took two minutes to 
 | `RepairTest.scrubFindsBitRotAndRepairRestoresTheShare` | Corruption that no client reads is found and repaired. | `scrubFindsBitRotAndRepairRewritesEachCorruptExtent` |
 | `LyingNodeTest`'s labels | Invented extents stop neither a leader nor a recovery, and are reported. | The same test with this engine's labels. It needed the warning, which the engine lacked. |
 | `ShrinkingStoreTest`'s bound of 12,970 pages | Within two minutes of the deletes, space returns and writes stop. | The same test, with 220,000 slots at all providers. That bound was calculated before the first run; see [below](#space-after-deletes). |
-| `SharesTest`'s capacity of 64 MiB | Nodes receive over twice their capacity, and use under half. | 192 MiB. A node received 506 MiB and used 76, and the test now asserts both. |
+| `SharesTest`'s capacity of 64 MiB | Nodes receive over twice their capacity, and use under half. | 192 MiB. A node received 499 MiB and used 79, and the test now asserts both. |
 | `FullProviderTest`'s capacity of 32 MiB | A full provider loses nothing, serves fetches, and accepts stores after deletes. | 320 MiB, since an empty shard reserves about 105 MiB. [A last phase](#a-full-provider) leaves a provider only its reserve. |
 | `KeyRotationTest`'s search for a label key | No retired key stays in a heap. | It searches for a slot key. |
 | `PostgresqlProviderTest`'s single length of rows | Rows show no record's size. | Every length is a rounded size of items, log batches or the backup, and an array's item must be among them. |
