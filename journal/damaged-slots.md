@@ -74,6 +74,7 @@ batches. On a full shard that is 64 batches or more, of 8 minutes each at 13,125
 | `abandon-slots` was refused only while a full batch was in the table. It passed between two batches, and while a new leader marked the returned slots as missing. | It is refused until this leader has read every damaged extent since any slot last returned. Extents without such a read are retried first. A read that stays unanswered for 16 s counts as one without a return. | To wait for silent reads: a dead node cannot be drained before its kept arrays are abandoned. |
 | A returned slot was dropped after 14 of the present periods, but cycles keep the period for which their arrays were sized. After the period shrank, only a live slot was kept longer. | The drop step is fixed at the return: the later of 14 periods and the last deadline of those cycles. | Only the 14 periods at the return: the period may have shrunk just before. |
 | 8 of 1,811 seeds still had unreadable records 30 s after a provider restored its data. The second batch waited for 14 periods, at a quiet shard's 230 steps/s. | While a full batch blocks missing slots, a shard in use takes 256 write-only steps whenever no job is unfinished. With every episode withholding a provider, the read-back took at most 17.1 s in 43 cases. That run of 24 seeds ended early, since three at a time exhausted 5 GB of heap. A scripted quiet shard took 51 s without the steps. | Larger batches: 1 KB of memory per slot, and the seeds would no longer reach a second batch. A refresh per batch took 10 s, after the one that was running. Steps on an idle shard: a provider could cause them without end. |
+| Extents whose slots had all returned counted towards the limit, which [stopped a shard for good](bugs/N-returned-extents-stop-shard.md). | They count only towards the 2,048 handles. | To drop unreferenced returned slots early shows which were live. |
 
 A provider that restores its data less than one retry, which is up to 16 s, before the operator's command is not noticed.
 

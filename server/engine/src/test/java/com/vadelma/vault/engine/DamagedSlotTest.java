@@ -24,6 +24,7 @@ import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -289,6 +290,32 @@ class DamagedSlotTest {
     fixture.scheduler.advanceTime(Duration.ofSeconds(35));
 
     fixture.checkAllRecords();
+  }
+
+  @Test
+  void extentsWhoseSlotsHaveReturnedLeaveRoomForALostSlot() {
+    createStoredShard(PadFormat.SEED);
+    DamageView damage = getDirectory().getDamage();
+    // Each array gets one bad slot, which returns only when the table is full.
+    var damagedCounters = new HashSet<Long>();
+    fixture.commitListener =
+        (_, _) ->
+            getDirectory()
+                .forEachArray(
+                    array -> {
+                      if (damagedCounters.add(array.name().counter())) {
+                        forger.forgeSlot(SlotId.forArray(array, 0));
+                      }
+                    });
+    runRoundsUntil(() -> damage.countKeptExtents() == damage.getMaxKeptExtentCount());
+    fixture.commitListener = (_, _) -> {};
+    returnAllSlots();
+
+    getDirectory().forEachArray(array -> forger.forgeSlot(SlotId.forArray(array, 1)));
+
+    long endStep = getDirectory().getStepCount() + 8 * 1024;
+    runRoundsUntil(() -> getDirectory().getStepCount() > endStep);
+    assertThat(damage.countKeptExtents()).isGreaterThan(damage.getMaxKeptExtentCount());
   }
 
   /** Affects new arrays too. */

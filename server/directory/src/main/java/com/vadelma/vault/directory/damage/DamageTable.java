@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ public final class DamageTable {
   private long abandonmentStep;
   private long maxAbandonedBlockCount;
 
-  /** Returns the most kept extents, which is enough for the total loss of one provider. */
+  /** Returns the most extents with missing slots, enough for the total loss of one provider. */
   public static int computeMaxExtentCount(int closingPartitionCount) {
     return Math.min(
         MAX_EXTENT_COUNT, MIN_EXTENT_COUNT + EXTENTS_PER_PARTITION * closingPartitionCount);
@@ -93,9 +94,24 @@ public final class DamageTable {
   }
 
   public int countKeptExtents() {
+    return countExtents(ExtentDamage::isKept);
+  }
+
+  /**
+   * Returns how many more extents may be kept, if {@code maxMissingCount} may have missing slots.
+   * The others count only towards {@link #MAX_EXTENT_COUNT}: they are dropped by steps, which a
+   * read that waits for room would prevent.
+   */
+  public int countAdmissibleExtents(int maxMissingCount) {
+    return Math.min(
+        maxMissingCount - countExtents(damage -> damage.getCount(MISSING) > 0),
+        MAX_EXTENT_COUNT - countKeptExtents());
+  }
+
+  private int countExtents(Predicate<ExtentDamage> filter) {
     return (int)
         damageByKey.values().stream()
-            .filter(ExtentDamage::isKept)
+            .filter(filter)
             .mapToLong(damage -> damage.counter)
             .distinct()
             .count();

@@ -49,7 +49,7 @@ final class DamageApplier {
       return false;
     }
     if (!tables.damage.isKept(counter)) {
-      if (tables.damage.countKeptExtents() >= getMaxKeptExtentCount(tables)) {
+      if (tables.damage.countAdmissibleExtents(getMaxKeptExtentCount(tables)) <= 0) {
         return false;
       }
       tables.jobs.markDamagedArray(counter);

@@ -61,6 +61,12 @@ public final class DamageView {
     return tables.jobs.listBindableArrays().stream().map(SlotArray::getStoredArray).toList();
   }
 
+  /** Returns how many extents that are not kept may get a missing slot. Visits the damaged ones. */
+  public int countAdmissibleExtents() {
+    return tables.damage.countAdmissibleExtents(getMaxKeptExtentCount());
+  }
+
+  /** Returns the limit on the kept extents that have a missing slot. */
   public int getMaxKeptExtentCount() {
     return DamageApplier.getMaxKeptExtentCount(tables);
   }

@@ -129,8 +129,7 @@ public final class DamageTracker {
     var addedCounters = new LongOpenHashSet(proposalCountByCounter.keySet());
     slots.forEach(slot -> addedCounters.add(slot.counter()));
     addedCounters.removeIf(damage::isKept);
-    return addedCounters.isEmpty()
-        || damage.countKeptExtents() + addedCounters.size() <= damage.getMaxKeptExtentCount();
+    return addedCounters.isEmpty() || addedCounters.size() <= damage.countAdmissibleExtents();
   }
 
   /** The commands' order and sizes follow from the slots, and not from the order of a read. */

@@ -202,6 +202,8 @@ class JobFaultTest {
     assertThat(listWrittenExtents()).isEmpty();
     fixture.requests.clear();
     fixture.advanceTime(Duration.ofMinutes(1));
+    // The retries of the damaged log pads go to another provider.
+    fixture.requests.removeIf(sent -> sent.provider() != CLOSING_PROVIDER);
     assertThat(listRequestedSlots()).hasSizeBetween(1, 200);
 
     nodes.forEach(node -> node.setForgedItems(_ -> false));
@@ -209,7 +211,7 @@ class JobFaultTest {
     workload.verifyAllBlocks();
   }
 
-  /** Uses returned slots of log extents, which the leader does not retry. */
+  /** Uses unwritten pads of log extents, which never return. */
   private void fillDamageTable() {
     DamageView damage = fixture.directory.getDamage();
     while (damage.countKeptExtents() < damage.getMaxKeptExtentCount()) {
@@ -223,7 +225,6 @@ class JobFaultTest {
       fixture.commitCommand(new Command.CloseLog(name));
       var slot = new SlotId(name.counter(), 1, 0);
       fixture.commitCommand(new Command.SetDamage(slot, SlotState.MISSING));
-      fixture.commitCommand(new Command.SetDamage(slot, SlotState.RETURNED));
     }
     fixture.requests.clear();
   }
