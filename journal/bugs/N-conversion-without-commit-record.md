@@ -13,6 +13,9 @@ Found by reading, before any release had the conversion. Fixed.
 segment of the paged backup at position 2^45, so a paged leader demands a recovery, and a paged recovery reports damage. `recover` refuses a
 new backup that no gateway has served while the providers hold paged extents and no tombstone.
 
-**Limit.** Repair does not copy the tombstones. A cluster that has replaced the nodes of three providers has lost them, but the old bundles then name no node that could serve.
+**Limit.** Repair does not copy the tombstones. A cluster that has replaced every disk of three providers has lost them, and with them this protection.
 
-**Tests.** `ConversionRefusalTest` and `InterruptedConversionTest`.
+**A defect of the fix.** At a PostgreSQL member the tombstone was a row that kept its partition from being truncated, so deleted shares stayed in its file, and `erased_before` never advanced.
+The leader now deletes and stores it again eight times in each erasure deadline, at one member at a time, which moves it to the current partition.
+
+**Tests.** `TombstonesTest`, `ConversionRefusalTest` and `InterruptedConversionTest`.

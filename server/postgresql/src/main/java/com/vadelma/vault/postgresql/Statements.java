@@ -326,7 +326,7 @@ final class Statements {
             RETURN;
           END IF;
         END LOOP;
-      EXCEPTION WHEN lock_not_available OR disk_full THEN NULL;
+      EXCEPTION WHEN lock_not_available OR deadlock_detected OR disk_full THEN NULL;
       END $$
       """
           .formatted(PARTITION_COUNT, TOMBSTONE_EXTENT, RESTORE_COUNT_ROWS);

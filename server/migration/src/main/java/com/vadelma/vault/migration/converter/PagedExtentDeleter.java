@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Deletes the paged extents of a converted shard, except its tombstone, while this replica leads
- * it.
+ * it. It also moves the tombstone at PostgreSQL members, where an old row would block erasure.
  *
  * <p>It needs two proofs. The directory is activated, which a conversion does after its comparison
  * and which the new backup holds. And the leader serves, so a majority of the group has committed
@@ -32,9 +32,13 @@ public final class PagedExtentDeleter {
   /** By node id, when its next deletion is due. A node without an entry is due. */
   private final Map<Integer, Long> dueNanosByNode = new HashMap<>();
 
+  private long moveDueNanos;
+  private boolean isMovingTombstone;
+
   private PagedExtentDeleter(EngineEnvironment environment, ObliviousShard shard) {
     this.environment = environment;
     this.shard = shard;
+    moveDueNanos = environment.scheduler().nanoTime();
   }
 
   /** Runs on the thread of {@code shard}, until that ends. */
@@ -48,7 +52,8 @@ public final class PagedExtentDeleter {
 
   private void checkShard() {
     List<StorageMember> dueNodes = listDueNodes();
-    if (!dueNodes.isEmpty() && shard.getDirectory().getOwnership().isActivated()) {
+    boolean isDue = !dueNodes.isEmpty() || (shard.getImporter() != null && isMoveDue());
+    if (isDue && shard.getDirectory().getOwnership().isActivated()) {
       var _ =
           shard
               .getStatus()
@@ -74,6 +79,7 @@ public final class PagedExtentDeleter {
     long periodNanos =
         TimeUnit.SECONDS.toNanos(environment.settings().erasureDeadlineSeconds())
             / PASSES_PER_ERASURE_DEADLINE;
+    moveTombstoneIfDue(periodNanos);
     for (StorageMember node : nodes) {
       dueNanosByNode.put(node.id(), environment.scheduler().nanoTime() + periodNanos);
       var _ =
@@ -90,5 +96,29 @@ public final class PagedExtentDeleter {
                   },
                   environment.scheduler());
     }
+  }
+
+  private boolean isMoveDue() {
+    return !isMovingTombstone && environment.scheduler().nanoTime() - moveDueNanos >= 0;
+  }
+
+  private void moveTombstoneIfDue(long periodNanos) {
+    if (!isMoveDue()) {
+      return;
+    }
+    isMovingTombstone = true;
+    long startNanos = environment.scheduler().nanoTime();
+    var _ =
+        new Tombstones(
+                environment.keyring().get(),
+                environment.membership().get(),
+                environment.transport())
+            .moveAtDatabases(environment.shard())
+            .thenAcceptAsync(
+                isMoved -> {
+                  isMovingTombstone = false;
+                  moveDueNanos = isMoved ? startNanos + periodNanos : startNanos;
+                },
+                environment.scheduler());
   }
 }

@@ -1,6 +1,7 @@
 package com.vadelma.vault.migration.converter;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * The providers' record of a committed conversion: one paged extent of each shard, which has no
- * contents and is never deleted. Blocks.
+ * contents and is kept. Its methods block, unless they return a future.
  *
  * <p>Earlier releases take it for a backup that is newer than any directory. So they refuse to
  * serve from an empty or old disk, which would lose the writes. That of shard 0 is written first,
@@ -46,12 +47,62 @@ public record Tombstones(Keyring keyring, Membership membership, StorageTranspor
 
   private Map<StorageMember, CompletableFuture<Response>> sendPuts(int shard) {
     var keys = new PagedKeys(shard, keyring);
-    return sendRequests(
-        provider -> {
-          Label label = keys.getTombstone(provider);
-          return new Request.Put(
-              keys.getOwner(provider), label, List.of(label), new byte[SHARE_BYTES]);
-        });
+    return sendRequests(provider -> createPut(keys, provider));
+  }
+
+  private static Request createPut(PagedKeys keys, int provider) {
+    Label label = keys.getTombstone(provider);
+    return new Request.Put(keys.getOwner(provider), label, List.of(label), new byte[SHARE_BYTES]);
+  }
+
+  /**
+   * Moves the tombstone of {@code shard}, if it has one, into the current partition of each
+   * PostgreSQL member. A server erases deleted shares only by truncating a partition without rows.
+   *
+   * <p>A move is a delete and a put. It first restores the tombstone at all those members, and ends
+   * at the first failure, so at most one lacks it. Does not block.
+   *
+   * @return whether nothing is left to move
+   */
+  CompletableFuture<Boolean> moveAtDatabases(int shard) {
+    List<StorageMember> databases =
+        membership.nodes().stream().filter(node -> node.kind() == StorageKind.POSTGRESQL).toList();
+    if (databases.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    var keys = new PagedKeys(shard, keyring);
+    var listings = sendListings(keys);
+    return CompletableFuture.allOf(listings.values().toArray(CompletableFuture[]::new))
+        .thenCompose(
+            _ -> {
+              var isDone = CompletableFuture.completedFuture(true);
+              if (!findProvenExtents(keys, listings).contains(keys.getTombstoneId())) {
+                return isDone;
+              }
+              for (StorageMember node : databases) {
+                isDone = sendAfter(isDone, node, createPut(keys, node.provider()));
+              }
+              for (StorageMember node : databases) {
+                var delete = new Request.Delete(List.of(keys.getTombstone(node.provider())));
+                isDone = sendAfter(isDone, node, delete);
+                isDone = sendAfter(isDone, node, createPut(keys, node.provider()));
+              }
+              return isDone;
+            });
+  }
+
+  /**
+   * Sends {@code request} if {@code isPreviousDone} yields true, and returns whether it is done.
+   */
+  private CompletableFuture<Boolean> sendAfter(
+      CompletableFuture<Boolean> isPreviousDone, StorageMember node, Request request) {
+    return isPreviousDone.thenCompose(
+        isDone ->
+            isDone
+                ? transport
+                    .sendAsync(node, request, TIMEOUT_NANOS)
+                    .thenApply(response -> response instanceof Response.Done)
+                : CompletableFuture.completedFuture(false));
   }
 
   private void checkStored(Map<StorageMember, CompletableFuture<Response>> responses)
