@@ -140,6 +140,9 @@ final class WorkerFixture implements JobTransport {
     /** The time that each request to a provider occupies the host's link. */
     long nanosPerRequest;
 
+    /** The time that each reply to the leader waits in the host's link. */
+    long replyDelayNanos;
+
     boolean reachesProviders = true;
     int putCount;
     int getCount;
@@ -201,7 +204,7 @@ final class WorkerFixture implements JobTransport {
     }
 
     private void sendReply(Consumer<byte[]> onReply, byte[] reply) {
-      shard.scheduler.schedule(LINK_NANOS, () -> onReply.accept(reply));
+      shard.scheduler.schedule(LINK_NANOS + replyDelayNanos, () -> onReply.accept(reply));
     }
 
     @Override

@@ -185,6 +185,51 @@ class WorkerTest {
   }
 
   @Test
+  void workerWithSlowPollsGetsFewerJobs() {
+    loadShard(PadFormat.SEED, "w0", "w1");
+    hosts.getHost("w0").replyDelayNanos = Duration.ofMillis(60).toNanos();
+    runLoad(Duration.ofSeconds(2));
+    long slowCount = countFinishedJobs("w0");
+    long fastCount = countFinishedJobs("w1");
+
+    runLoad(Duration.ofSeconds(4));
+
+    assertThat(4 * (countFinishedJobs("w0") - slowCount))
+        .isLessThan(countFinishedJobs("w1") - fastCount);
+    checkNoRequestFailed();
+  }
+
+  @Test
+  void pollTimeoutGrowsWithTheUsualLatency() {
+    loadShard(PadFormat.SEED, "w0");
+    hosts.getHost("w0").replyDelayNanos = Duration.ofMillis(60).toNanos();
+    runLoad(Duration.ofSeconds(2));
+    runLoadUntilBusy(hosts.getHost("w0"));
+
+    hosts.getHost("w0").pauseProcess(Duration.ofMillis(450));
+    runLoad(Duration.ofSeconds(1));
+
+    assertThat(fixture.getCount(Counter.ABANDONED_JOBS)).isZero();
+    checkNoRequestFailed();
+  }
+
+  @Test
+  void silentWorkerGetsNoJobForASecond() {
+    loadShard(PadFormat.SEED, "w0");
+    Host worker = hosts.getHost("w0");
+    runLoadUntilBusy(worker);
+    worker.pauseProcess(Duration.ofMillis(500));
+    runLoad(Duration.ofMillis(600));
+    long finishedCount = countFinishedJobs("w0");
+
+    runLoad(Duration.ofMillis(650));
+    assertThat(countFinishedJobs("w0")).isEqualTo(finishedCount);
+
+    runLoadUntil(() -> countFinishedJobs("w0") > finishedCount);
+    checkNoRequestFailed();
+  }
+
+  @Test
   void workersAreAddedRestartedAndDrainedUnderLoad() {
     loadShard(PadFormat.SEED);
     Host first = hosts.addHost("w0", hosts.workers);

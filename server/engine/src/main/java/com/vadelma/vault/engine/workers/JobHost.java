@@ -14,6 +14,11 @@ final class JobHost {
   private static final long MIN_SUSPENSION_NANOS = SECONDS.toNanos(1);
   private static final long MAX_SUSPENSION_NANOS = SECONDS.toNanos(60);
 
+  /** Added to each host's round trip, so that only queueing weighs and not a millisecond. */
+  private static final double BASE_POLL_SECONDS = 0.02;
+
+  private static final int POLL_SMOOTHING = 4;
+
   final String name;
   final List<RemoteJob> jobs = new ArrayList<>();
 
@@ -31,6 +36,7 @@ final class JobHost {
   /** The sequence number of its last job, by which equally loaded hosts take turns. */
   long lastSequence = -1;
 
+  private double meanPollSeconds;
   private long suspensionNanos;
   private long suspendedUntilNanos;
 
@@ -53,11 +59,27 @@ final class JobHost {
         + jobs.stream().mapToLong(job -> job.specification.countOutputSlots()).sum();
   }
 
+  void recordPollLatency(long latencyNanos) {
+    meanPollSeconds += (latencyNanos / 1e9 - meanPollSeconds) / POLL_SMOOTHING;
+  }
+
+  /**
+   * Returns a value that grows with the time until a new job of {@code slotCount} would end. Polls
+   * queue behind a host's transfers, so their round trip shows a slow machine or a saturated link.
+   */
+  double estimateCost(long slotCount) {
+    return (countPendingSlots() + slotCount) * (BASE_POLL_SECONDS + meanPollSeconds);
+  }
+
+  double getMeanPollSeconds() {
+    return meanPollSeconds;
+  }
+
   double getSlotsPerSecond() {
     return report == null ? Double.POSITIVE_INFINITY : report.slotsPerSecond();
   }
 
-  /** Excludes a host that answers polls but is late, for twice as long as the last time. */
+  /** Excludes a host that was late, for twice as long as the last time. */
   void suspendJobs(long nowNanos) {
     if (nowNanos - suspendedUntilNanos > MAX_SUSPENSION_NANOS) {
       suspensionNanos = 0;

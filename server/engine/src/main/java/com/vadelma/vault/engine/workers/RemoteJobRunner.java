@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends each of one shard's jobs to the worker with the fewest pending slots. Without an available
+ * Sends each of one shard's jobs to the worker with the lowest estimated cost. Without an available
  * worker it uses a gateway with much less load than this one, or else this process.
  *
  * <p>It <em>abandons</em> the jobs of a host that fails, stops answering polls or falls behind
@@ -40,7 +40,11 @@ public final class RemoteJobRunner implements JobRunner {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
   /** Longer than a pause of 200 ms, and shorter than the spare log extents last. */
-  private static final int MAX_SILENT_TICKS = 6;
+  private static final int BASE_SILENT_TICKS = 6;
+
+  // A saturated link delays polls, and repeating its jobs would add to the load.
+  private static final int SILENT_POLL_MULTIPLE = 16;
+  private static final int MAX_SILENT_TICKS = 20;
 
   /** The interval of the polls of a host without jobs. */
   private static final int IDLE_POLL_TICKS = 10;
@@ -117,7 +121,7 @@ public final class RemoteJobRunner implements JobRunner {
             specification);
     boolean isRelocatable =
         job.isRelocatable() && MessageCodec.countStartBytes(start) <= MAX_REQUEST_BYTES;
-    JobHost host = isRelocatable ? selectHost(start.configuration()).orElse(null) : null;
+    JobHost host = isRelocatable ? selectHost(start).orElse(null) : null;
     if (host == null) {
       environment.load().addSlots(specification.countOutputSlots(), scheduler.nanoTime());
       job.localJob =
@@ -131,11 +135,13 @@ public final class RemoteJobRunner implements JobRunner {
     sendJobRequest(host, job, start);
   }
 
-  private Optional<JobHost> selectHost(Configuration configuration) {
+  private Optional<JobHost> selectHost(Message.Start start) {
+    Configuration configuration = start.configuration();
+    long slotCount = start.specification().countOutputSlots();
     double maxSlotsPerSecond =
         MAX_GATEWAY_LOAD_RATIO * environment.load().getSlotsPerSecond(scheduler.nanoTime());
     Comparator<JobHost> order =
-        Comparator.comparingLong(JobHost::countPendingSlots)
+        Comparator.<JobHost>comparingDouble(host -> host.estimateCost(slotCount))
             .thenComparingLong(host -> host.lastSequence);
     return streamAvailableHosts(transport.listWorkers(), configuration)
         .min(order)
@@ -160,12 +166,21 @@ public final class RemoteJobRunner implements JobRunner {
   }
 
   private void sendRequest(JobHost host, Message request, Consumer<@Nullable Message> onReply) {
+    long sentNanos = scheduler.nanoTime();
     transport.sendRequest(
         host.name,
         () -> MessageCodec.encodeMessage(request),
-        reply ->
-            scheduler.execute(
-                () -> onReply.accept(reply == null ? null : MessageCodec.decodeMessage(reply))));
+        reply -> {
+          // Excludes the wait for the shard thread, which depends on the clients' requests.
+          long latencyNanos = scheduler.nanoTime() - sentNanos;
+          scheduler.execute(
+              () -> {
+                if (reply != null && request instanceof Message.Poll) {
+                  host.recordPollLatency(latencyNanos);
+                }
+                onReply.accept(reply == null ? null : MessageCodec.decodeMessage(reply));
+              });
+        });
   }
 
   private void sendJobRequest(JobHost host, RemoteJob job, Message request) {
@@ -256,10 +271,20 @@ public final class RemoteJobRunner implements JobRunner {
     return host.jobs.isEmpty() && !host.isPollPending;
   }
 
+  private static boolean isPollOverdue(JobHost host) {
+    double usualTicks = host.getMeanPollSeconds() * 1e9 / TICK_NANOS;
+    return host.pollAgeTicks
+        > Math.clamp(SILENT_POLL_MULTIPLE * usualTicks, BASE_SILENT_TICKS, MAX_SILENT_TICKS);
+  }
+
   private void checkHost(JobHost host) {
     host.pollAgeTicks++;
     host.jobs.forEach(job -> job.addElapsedTime(TICK_NANOS / 1e9));
-    if (host.isPollPending && host.pollAgeTicks > MAX_SILENT_TICKS) {
+    if (host.isPollPending && isPollOverdue(host)) {
+      // Without its jobs it would be the least loaded host as soon as it answers.
+      if (!host.jobs.isEmpty()) {
+        host.suspendJobs(scheduler.nanoTime());
+      }
       abandonJobs(host, "it does not answer");
     } else if (host.jobs.stream().anyMatch(RemoteJob::isLate)) {
       host.suspendJobs(scheduler.nanoTime());
@@ -303,7 +328,7 @@ public final class RemoteJobRunner implements JobRunner {
       polledJobs.get(index).recordProgress(report.progress().get(index), report.jobCount());
     }
     // A host that has answered late must answer the next poll in time.
-    host.report = host.pollAgeTicks > MAX_SILENT_TICKS ? null : report;
+    host.report = isPollOverdue(host) ? null : report;
     sendDuePoll(host);
   }
 }
