@@ -20,6 +20,8 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Where the time goes in the oblivious engine, on one machine](time-table-oblivious.md)
 - [The oblivious engine against release 0.4.0, over the disk's whole cycle](one-machine-gate.md)
 - [Where the time goes in one full shard, on separate machines](time-table-one-shard.md)
+- [One full shard against release 0.4.0](one-shard-gate.md)
+- [Where the time goes in the oblivious engine, at full size](time-table-full-size.md)
 - [How the oblivious engine was chosen](engine-options.md)
 - [Probes and a prototype before the oblivious engine](engine-prototypes.md)
 - [Sealing, striping and listing arrays](array-store.md)
@@ -34,6 +36,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [The CPU time of jobs and rounds](job-and-round-cost.md)
 - [Planning and running jobs](engine-jobs.md)
 - [Running jobs on workers](workers.md)
+- [Reading rounds on a second thread](read-thread.md)
 - [Erasure, key rotation, repair and full providers](engine-refresh.md)
 - [Pacing jobs, and the steps that unblock requests](engine-pacing.md)
 - [Splits on the oblivious engine](engine-splits.md)
