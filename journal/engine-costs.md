@@ -100,11 +100,26 @@ about two thirds of the lag. Jobs finish in order, so the closing jobs waited be
 **Round sizes** now have eight values per power of two from 16 on. At 5,000 operations/s, 11.3 missed blocks per round needed 18 steps and got 20.
 They also fall after 2 s that need a quarter of them, instead of after up to 30 s.
 
+### The order of write-backs
+
+Write-backs were two fifths of the steps. The dirty blocks' budget of T/3 was mostly filled by records that are stored once, which pushed out those that are stored again and again.
+So a block that replaces a dirty one now waits in a second queue, until it is old or the first is empty. A model of the two queues alone counted write-backs per operation, at this size:
+
+| A block waits if the block that it replaces was | Age limit T | 1.85 T | 3 T |
+| --- | --- | --- | --- |
+| One queue | 0.284 | | |
+| Pinned | 0.260 | 0.239 | 0.225 |
+| **Dirty** | 0.267 | **0.252** | 0.241 |
+
+The first row gains more, but would let the count of steps show whether a stored record had just been missed. The age limit grows by at most 16,384 cells, because a cold refill reads the whole log.
+So a full shard gains little. I first rejected the change for its risk: with two cursors, a checkpoint can restore a reused block number as dirty after its write-back. Three tests fail without the rule against that.
+
+With all changes of this section and `dummy_ratio` 2.5, `engine-cost --records 103000` fell from 0.621 to 0.600 steps and from 20.1 to 18.0 KB per operation, backup included. The stored bytes rose from 22.5 to 27.5 per live byte.
+
 ### Options that were not built
 
 | Option | Gain | Why not |
 | --- | --- | --- |
-| Write back first the dirty blocks whose record was not pinned when it was stored | In a model of the queues, 0.284 write-backs per operation fall to 0.260, or to 0.237 with twice the retained log. That is 4 and 7% of the steps. | A checkpoint restores dirty blocks from one cursor per log extent. With two, a reused block number can be restored as dirty after its write-back. The longer log also lengthens a cold refill. |
 | Arrays as XOR retrieval tables, whose dummy slots take no space | About 17% of the slots | Three reads for each slot, and the nodes' reads limit separate machines. |
 | Cover reads of live slots at level 2, with a second read that hides the repetition | 6% | It doubles that level's reads. |
 | Rebuild a partition when its dummy slots run out | None | Separate bounds for blocks and reads need more slack than the joint one. |

@@ -82,6 +82,10 @@ public final class BlockTable {
     return getCheckedState(block) == STORED;
   }
 
+  public boolean isDirty(int block) {
+    return getColumn(block, 0) == DIRTY;
+  }
+
   public boolean isPinned(int block) {
     int state = getCheckedState(block);
     return state >= 0 || state == DIRTY;
@@ -177,7 +181,6 @@ public final class BlockTable {
   /** Repeats the logging of a block that no step has taken, after all steps were restored. */
   void restoreDirtyBlock(int block, int logSequence) {
     if (getColumn(block, 0) != FREE) {
-      dirtyCount -= getColumn(block, 0) == DIRTY ? 1 : 0;
       markDirty(block, logSequence);
     }
   }

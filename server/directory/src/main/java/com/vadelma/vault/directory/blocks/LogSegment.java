@@ -7,26 +7,19 @@ import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.tables.Streams;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /** One log extent, and the blocks that were logged in it. All its lists only grow. */
 final class LogSegment {
+  static final int QUEUE_COUNT = 2;
+
   final LogExtent extent;
   final IntArrayList batchCellCounts = new IntArrayList();
-  final IntArrayList blocks = new IntArrayList();
-  final IntArrayList extentOffsets = new IntArrayList();
-
-  /**
-   * For each of the first blocks, the step of its write-back, or NONE if it was removed while it
-   * was dirty. The other blocks are dirty, unless they were removed.
-   */
-  final LongArrayList steps = new LongArrayList();
-
-  /** Identifies the first block among all logged ones. It may wrap, and differ among replicas. */
-  int firstSequence;
+  final LoggedBlocks ordinary = new LoggedBlocks(this);
+  final LoggedBlocks deferred = new LoggedBlocks(this);
 
   long startOffset;
   int cellCount;
@@ -38,6 +31,22 @@ final class LogSegment {
 
   long getEndOffset() {
     return startOffset + (long) cellCount * StoredArray.SHARE_BYTES;
+  }
+
+  /** Visits the blocks of both lists in log order. */
+  void forEachBlock(ObjIntConsumer<LoggedBlocks> visitor) {
+    int deferredIndex = 0;
+    for (int index = 0; index <= ordinary.blocks.size(); index++) {
+      boolean isEnd = index == ordinary.blocks.size();
+      int offset = isEnd ? Integer.MAX_VALUE : ordinary.extentOffsets.getInt(index);
+      while (deferredIndex < deferred.blocks.size()
+          && deferred.extentOffsets.getInt(deferredIndex) < offset) {
+        visitor.accept(deferred, deferredIndex++);
+      }
+      if (!isEnd) {
+        visitor.accept(ordinary, index);
+      }
+    }
   }
 
   int getSlotCount() {
@@ -63,9 +72,8 @@ final class LogSegment {
               output.writeBoolean(wasOpen);
             },
             Streams.createPrefixSnapshot(batchCellCounts),
-            Streams.createPrefixSnapshot(blocks),
-            Streams.createPrefixSnapshot(extentOffsets),
-            Streams.createPrefixSnapshot(steps)));
+            ordinary.createSnapshot(),
+            deferred.createSnapshot()));
   }
 
   static LogSegment readFrom(DataInputStream input) throws IOException {
@@ -73,9 +81,8 @@ final class LogSegment {
     segment.startOffset = input.readLong();
     segment.isOpen = input.readBoolean();
     segment.batchCellCounts.addElements(0, Streams.readInts(input));
-    segment.blocks.addElements(0, Streams.readInts(input));
-    segment.extentOffsets.addElements(0, Streams.readInts(input));
-    segment.steps.addElements(0, Streams.readLongs(input));
+    segment.ordinary.readSnapshot(input);
+    segment.deferred.readSnapshot(input);
     segment.cellCount = segment.batchCellCounts.intStream().sum();
     return segment;
   }

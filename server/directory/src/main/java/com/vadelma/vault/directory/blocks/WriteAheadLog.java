@@ -1,16 +1,14 @@
 package com.vadelma.vault.directory.blocks;
 
-import static com.vadelma.vault.directory.blocks.Addresses.NONE;
-
 import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.tables.Streams;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -20,17 +18,21 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The log extents that are not released, and the dirty blocks in log order. Offsets are bytes. */
+/**
+ * The log extents that are not released, and the dirty blocks. Offsets are bytes.
+ *
+ * <p>A block that replaces a dirty one is likely to be replaced again, which saves its step. So it
+ * is <em>deferred</em>: steps take the other blocks first, until it is old.
+ */
 public final class WriteAheadLog {
   private final BlockTable blocks;
   private final TreeMap<Long, LogSegment> segmentByCounter = new TreeMap<>();
 
-  /** The segments with blocks that no step has passed. Its first such block is dirty. */
-  private final ArrayDeque<LogSegment> dirtySegments = new ArrayDeque<>();
+  private final DirtyQueue ordinaryQueue;
+  private final DirtyQueue deferredQueue;
 
   private @Nullable LogSegment batchSegment;
   private int batchExtentOffset;
-  private int nextSequence;
   private long endOffset;
   private long minRetainedOffset;
   private long refreshOffset;
@@ -38,6 +40,8 @@ public final class WriteAheadLog {
 
   public WriteAheadLog(BlockTable blocks) {
     this.blocks = blocks;
+    ordinaryQueue = new DirtyQueue(blocks, 0);
+    deferredQueue = new DirtyQueue(blocks, 1);
   }
 
   public long getMinRetainedOffset() {
@@ -61,10 +65,8 @@ public final class WriteAheadLog {
   }
 
   private long getOldestDirtyOffset() {
-    LogSegment segment = dirtySegments.peek();
-    return segment == null
-        ? endOffset
-        : segment.startOffset + segment.extentOffsets.getInt(segment.steps.size());
+    return Math.min(
+        endOffset, Math.min(ordinaryQueue.getOldestOffset(), deferredQueue.getOldestOffset()));
   }
 
   public List<LogExtent> listExtents() {
@@ -99,17 +101,22 @@ public final class WriteAheadLog {
   /** Visits the blocks of {@code name} that are dirty, or were written back within the window. */
   public void forEachPinnedBlock(ExtentName name, long windowStart, LoggedBlockVisitor visitor) {
     LogSegment segment = findSegment(name);
-    for (int index = 0; segment != null && index < segment.blocks.size(); index++) {
-      int block = segment.blocks.getInt(index);
-      boolean isPinned =
-          index < segment.steps.size()
-              ? segment.steps.getLong(index) >= windowStart
-                  && blocks.isHeldByStep(block, segment.steps.getLong(index))
-              : blocks.isDirtySince(block, segment.firstSequence + index);
-      if (isPinned) {
-        visitor.visitBlock(block, segment.extentOffsets.getInt(index), blocks.getBlockBytes(block));
-      }
+    if (segment == null) {
+      return;
     }
+    segment.forEachBlock(
+        (list, index) -> {
+          int block = list.blocks.getInt(index);
+          boolean isPinned =
+              index < list.steps.size()
+                  ? list.steps.getLong(index) >= windowStart
+                      && blocks.isHeldByStep(block, list.steps.getLong(index))
+                  : blocks.isDirtySince(block, list.getSequence(index));
+          if (isPinned) {
+            visitor.visitBlock(
+                block, list.extentOffsets.getInt(index), blocks.getBlockBytes(block));
+          }
+        });
   }
 
   private @Nullable LogSegment findSegment(ExtentName name) {
@@ -160,7 +167,6 @@ public final class WriteAheadLog {
     }
     if (firstCell == 0) {
       segment.startOffset = endOffset;
-      segment.firstSequence = nextSequence;
     }
     segment.batchCellCounts.add(cellCount);
     segment.cellCount += cellCount;
@@ -172,41 +178,25 @@ public final class WriteAheadLog {
   }
 
   /** Returns a new dirty block of the last batch, which follows {@code previousBlock} or NONE. */
-  public int addBlock(int previousBlock, int batchOffset, int byteCount) {
+  public int addBlock(int previousBlock, int batchOffset, int byteCount, boolean isDeferred) {
     LogSegment segment = Objects.requireNonNull(batchSegment, "batchSegment");
-    int block = blocks.allocateBlock(previousBlock, byteCount, nextSequence++);
-    if (segment.steps.size() == segment.blocks.size()) {
-      dirtySegments.add(segment);
-    }
-    segment.blocks.add(block);
-    segment.extentOffsets.add(batchExtentOffset + batchOffset);
-    return block;
+    int extentOffset = batchExtentOffset + batchOffset;
+    return isDeferred
+        ? deferredQueue.addBlock(segment.deferred, previousBlock, extentOffset, byteCount)
+        : ordinaryQueue.addBlock(segment.ordinary, previousBlock, extentOffset, byteCount);
   }
 
-  /** Returns the oldest dirty block, which {@code step} must then take, or NONE. */
-  public int takeDirtyBlock(long step) {
-    LogSegment segment = dirtySegments.peek();
-    if (segment == null) {
-      return NONE;
-    }
-    int block = segment.blocks.getInt(segment.steps.size());
-    segment.steps.add(step);
-    skipRemovedBlocks();
-    return block;
-  }
-
-  private void skipRemovedBlocks() {
-    while (!dirtySegments.isEmpty()) {
-      LogSegment segment = dirtySegments.getFirst();
-      int index = segment.steps.size();
-      if (index == segment.blocks.size()) {
-        dirtySegments.removeFirst();
-      } else if (blocks.isDirtySince(segment.blocks.getInt(index), segment.firstSequence + index)) {
-        return;
-      } else {
-        segment.steps.add(NONE);
-      }
-    }
+  /**
+   * Returns the next dirty block, which {@code step} must then take, or NONE. Blocks that are older
+   * than {@code maxAgeCells} or than a refresh are taken in log order.
+   */
+  public int takeDirtyBlock(long step, long maxAgeCells) {
+    long dueOffset = Math.max(refreshOffset, endOffset - maxAgeCells * StoredArray.SHARE_BYTES);
+    long ordinaryOffset = ordinaryQueue.getOldestOffset();
+    boolean takesDeferred =
+        ordinaryOffset == Long.MAX_VALUE
+            || deferredQueue.getOldestOffset() < Math.min(dueOffset, ordinaryOffset);
+    return (takesDeferred ? deferredQueue : ordinaryQueue).takeBlock(step);
   }
 
   /**
@@ -214,7 +204,8 @@ public final class WriteAheadLog {
    * do not show which stores were overwritten, and it never passes a dirty block.
    */
   public void updateOffsets(long maxAgeCells) {
-    skipRemovedBlocks();
+    ordinaryQueue.skipRemovedBlocks();
+    deferredQueue.skipRemovedBlocks();
     long oldestDirtyOffset = getOldestDirtyOffset();
     long offset = endOffset - maxAgeCells * StoredArray.SHARE_BYTES;
     if (oldestDirtyOffset >= refreshOffset) {
@@ -257,15 +248,21 @@ public final class WriteAheadLog {
     for (int count = input.readInt(); count > 0; count--) {
       addSegment(LogSegment.readFrom(input));
     }
+    var sequenceByBlock = new Int2IntOpenHashMap();
     for (LogSegment segment : listInLogOrder()) {
-      segment.firstSequence = nextSequence;
-      nextSequence += segment.blocks.size();
-      if (segment.steps.size() < segment.blocks.size()) {
-        dirtySegments.add(segment);
-      }
-      for (int index = segment.steps.size(); index < segment.blocks.size(); index++) {
-        blocks.restoreDirtyBlock(segment.blocks.getInt(index), segment.firstSequence + index);
-      }
+      ordinaryQueue.restoreList(segment.ordinary);
+      deferredQueue.restoreList(segment.deferred);
+      // Only the last use of a number counts. One queue may have written that block back, while
+      // an earlier, removed block with its number is still in the other.
+      segment.forEachBlock(
+          (list, index) -> {
+            if (index < list.steps.size()) {
+              sequenceByBlock.remove(list.blocks.getInt(index));
+            } else {
+              sequenceByBlock.put(list.blocks.getInt(index), list.getSequence(index));
+            }
+          });
     }
+    sequenceByBlock.forEach(blocks::restoreDirtyBlock);
   }
 }

@@ -24,7 +24,7 @@ import java.util.List;
  */
 public final class LogEntryCodec {
   /** Differs from the versions of the page engine's log entries, which are below 16. */
-  private static final int FORMAT_VERSION = 16;
+  private static final int FORMAT_VERSION = 17;
 
   /** A bound on an entry's header, and on a command without its lists, seeds and conditions. */
   private static final int MAX_FIXED_BYTES = 48;

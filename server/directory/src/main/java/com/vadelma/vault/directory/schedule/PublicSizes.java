@@ -25,6 +25,9 @@ public final class PublicSizes {
 
   private static final int LOG_MARGIN_CELLS = 2048;
 
+  /** A longer log saves write-backs, but a cold refill reads all of it: 4 KB for each cell. */
+  private static final int MAX_EXTRA_LOG_CELLS = 16_384;
+
   /** Counts are rounded up to 2^5 values per power of two. */
   private static final int PRECISION_BITS = 5;
 
@@ -61,8 +64,14 @@ public final class PublicSizes {
     return evictionPeriod;
   }
 
+  /** Returns the age in log cells from which a dirty block is due for its write-back. */
+  public static long computeMaxDirtyAgeCells(int evictionPeriod) {
+    return (long) evictionPeriod
+        + Math.min(evictionPeriod - MIN_EVICTION_PERIOD, MAX_EXTRA_LOG_CELLS);
+  }
+
   public long getMaxLogAgeCells() {
-    return evictionPeriod * 5L / 4 + LOG_MARGIN_CELLS;
+    return computeMaxDirtyAgeCells(evictionPeriod) + evictionPeriod / 4 + LOG_MARGIN_CELLS;
   }
 
   long getPadClock() {

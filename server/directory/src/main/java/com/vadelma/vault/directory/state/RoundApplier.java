@@ -9,6 +9,7 @@ import com.vadelma.vault.directory.blocks.SlotArray;
 import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
+import com.vadelma.vault.directory.schedule.PublicSizes;
 import com.vadelma.vault.directory.schedule.SeedStream;
 
 /** Takes the steps of one round. */
@@ -51,11 +52,12 @@ final class RoundApplier {
     }
     random.setSeed(round.seed());
     long firstStep = tables.window.getStepCount();
+    long maxAgeCells = PublicSizes.computeMaxDirtyAgeCells(tables.sizes.getEvictionPeriod());
     int[] takenBlocks = new int[round.stepCount()];
     for (int stepIndex = 0; stepIndex < takenBlocks.length; stepIndex++) {
       long step = firstStep + stepIndex;
       boolean isMiss = stepIndex < namedBlocks.length && blocks.isReadable(namedBlocks[stepIndex]);
-      int block = isMiss ? namedBlocks[stepIndex] : tables.log.takeDirtyBlock(step);
+      int block = isMiss ? namedBlocks[stepIndex] : tables.log.takeDirtyBlock(step, maxAgeCells);
       if (stepIndex < realTiers.length) {
         for (int shareIndex = 0; shareIndex < Addresses.PROVIDER_COUNT; shareIndex++) {
           selectSlots(stepIndex, shareIndex, isMiss ? getShareAddress(block, shareIndex) : NONE);

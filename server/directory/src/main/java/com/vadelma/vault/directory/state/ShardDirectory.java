@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardDirectory {
   /** Differs from the versions of the page engine's directory, which are below 16. */
-  private static final byte FORMAT_VERSION = 16;
+  private static final byte FORMAT_VERSION = 17;
 
   private static final Command.Create NO_FORMAT =
       new Command.Create(0, StoredArray.SHARE_BYTES, 1, 0);

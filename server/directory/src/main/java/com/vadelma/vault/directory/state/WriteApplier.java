@@ -66,7 +66,9 @@ final class WriteApplier {
         || part.byteCount() % StoredArray.SHARE_BYTES != 0) {
       return Result.REJECTED;
     }
-    records.putUpload(part.version(), logBlocks(upload, part.byteCount(), writeIndex, batchOffset));
+    records.putUpload(
+        part.version(),
+        logBlocks(upload, part.byteCount(), writeIndex, batchOffset, /* isDeferred= */ false));
     return Result.APPLIED;
   }
 
@@ -85,9 +87,9 @@ final class WriteApplier {
       removeUploadedBlocks(upload);
       return result;
     }
-    if (previous != null) {
-      removeBlocks(previous.blocks());
-    }
+    int[] previousBlocks = previous == null ? new int[0] : previous.blocks();
+    boolean isDeferred = previousBlocks.length > 0 && tables.blocks.isDirty(previousBlocks[0]);
+    removeBlocks(previousBlocks);
     records.putRecord(
         store.tag(),
         previous,
@@ -95,7 +97,7 @@ final class WriteApplier {
         store.bodyBytes(),
         store.saltHigh(),
         store.saltLow(),
-        logBlocks(upload, store.byteCount(), writeIndex, batchOffset));
+        logBlocks(upload, store.byteCount(), writeIndex, batchOffset, isDeferred));
     return result;
   }
 
@@ -144,12 +146,13 @@ final class WriteApplier {
   }
 
   /** Returns {@code chain} with dirty blocks for the batch's bytes from {@code batchOffset}. */
-  private BlockChain logBlocks(BlockChain chain, int byteCount, int writeIndex, int batchOffset) {
+  private BlockChain logBlocks(
+      BlockChain chain, int byteCount, int writeIndex, int batchOffset, boolean isDeferred) {
     int firstBlock = chain.firstBlock();
     int lastBlock = chain.lastBlock();
     for (int offset = 0; offset < byteCount; offset += StoredArray.SHARE_BYTES) {
       int blockBytes = Math.min(StoredArray.SHARE_BYTES, byteCount - offset);
-      lastBlock = tables.log.addBlock(lastBlock, batchOffset + offset, blockBytes);
+      lastBlock = tables.log.addBlock(lastBlock, batchOffset + offset, blockBytes, isDeferred);
       firstBlock = firstBlock == NONE ? lastBlock : firstBlock;
       tables.listener.onBlockLogged(lastBlock, writeIndex, batchOffset + offset, blockBytes);
     }

@@ -247,7 +247,7 @@ class CheckpointTest {
 
   @Test
   void replicaWithOtherDeadRanksDiffersAndHalts() {
-    List<byte[]> entries = recordEntries(3000);
+    List<byte[]> entries = recordEntries(5000);
     var replica = new ShardDirectory();
     entries.subList(0, 2000).forEach(entry -> applyEntry(replica, entry));
     List<Object> expectedState = describeState(replica);

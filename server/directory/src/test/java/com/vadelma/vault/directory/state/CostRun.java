@@ -9,6 +9,7 @@ import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.commands.LoggedWrite;
 import com.vadelma.vault.directory.records.RecordEntry;
 import com.vadelma.vault.directory.schedule.PlannedJob;
+import com.vadelma.vault.directory.schedule.PublicSizes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -187,7 +188,8 @@ final class CostRun implements ShardDriver.Observer {
     long excess =
         Math.max(
             directory.getDirtyBlockCount() - period / 3,
-            (directory.getOldestDirtyAgeCells() - period) / 4);
+            (directory.getOldestDirtyAgeCells() - PublicSizes.computeMaxDirtyAgeCells((int) period))
+                / 4);
     int stepCount = readingStepCount + Math.clamp(excess, 0, 512 - readingStepCount) / 8 * 8;
     driver.takeRound(readingStepCount, stepCount, blocks);
     driver.runJobs();

@@ -10,12 +10,16 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.TableSlice;
 import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.commands.LoggedWrite;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.LogExtent;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -187,6 +191,45 @@ class WriteCommandsTest {
     assertThat(directory.isReferenced(oldest.epoch(), oldest.counter())).isTrue();
     driver.unpinAllBlocks();
     assertThat(directory.listLogExtents()).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void blockThatReplacedADirtyOneIsWrittenBackLastUntilItIsOld() {
+    driver.storeRecord(TAG, 100);
+    driver.storeRecord(TAG, 100);
+    driver.storeRecord(ShardDriver.getTag(2), 100);
+    driver.storeRecord(ShardDriver.getTag(3), 100);
+    assertThat(driver.takeRound(0, 1).getBlock(0)).isEqualTo(getFirstBlock(ShardDriver.getTag(2)));
+
+    while (directory.getOldestDirtyAgeCells() <= directory.getEvictionPeriod()) {
+      driver.storeRecord(ShardDriver.getTag(4), 256 * BLOCK_BYTES);
+    }
+    TakenRound round = driver.takeRound(0, 2);
+    assertThat(round.getBlock(0)).isEqualTo(getFirstBlock(TAG));
+    assertThat(round.getBlock(1)).isEqualTo(getFirstBlock(ShardDriver.getTag(3)));
+  }
+
+  @Test
+  void checkpointDoesNotRestoreARemovedDeferredBlockWhoseNumberWasReused() throws IOException {
+    RecordTag removedTag = ShardDriver.getTag(2);
+    for (RecordTag tag : List.of(TAG, TAG, removedTag, removedTag)) {
+      driver.storeRecord(tag, 100);
+    }
+    int block = getFirstBlock(removedTag);
+    driver.deleteRecord(removedTag);
+    driver.storeRecord(ShardDriver.getTag(3), 100);
+    assertThat(driver.takeRound(0, 1).getBlock(0)).isEqualTo(block);
+
+    byte[] checkpoint = ShardDriver.writeSnapshot(directory.createSnapshot());
+    var replica =
+        ShardDirectory.readFrom(new DataInputStream(new ByteArrayInputStream(checkpoint)));
+
+    assertThat(replica.getDirtyBlockCount()).isEqualTo(1);
+    assertThat(replica.getStepOfBlock(block)).isEqualTo(directory.getStepOfBlock(block));
+  }
+
+  private int getFirstBlock(RecordTag tag) {
+    return driver.getRecord(tag).blocks()[0];
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.records.RecordEntry;
+import com.vadelma.vault.directory.schedule.PublicSizes;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.storage.ShardStorage;
@@ -144,12 +145,14 @@ public final class GrowthLimit {
     int padSlotBytes = format.padBytes() + SlotCipher.OVERHEAD_BYTES;
     double fixedLogBytes =
         (double) FIXED_LOG_SLOTS * SLOT_BYTES + (double) SPARE_LOG_PADS * padSlotBytes;
+    long extraLogCells = Math.max(0, PublicSizes.computeMaxDirtyAgeCells(period) - period);
     double slotCount = SLOTS_PER_BLOCK * blockCount + FIXED_SLOTS;
     if (isClosingProvider) {
-      return (slotCount + CLOSING_SLOTS_PER_PERIOD_STEP * period) * SLOT_BYTES + fixedLogBytes;
+      return (slotCount + CLOSING_SLOTS_PER_PERIOD_STEP * period + extraLogCells) * SLOT_BYTES
+          + fixedLogBytes;
     }
     return (slotCount + format.dummyRatio() * blockCount) * padSlotBytes
-        + LOG_SLOTS_PER_PERIOD_STEP * period * SLOT_BYTES
+        + (LOG_SLOTS_PER_PERIOD_STEP * period + extraLogCells) * SLOT_BYTES
         + fixedLogBytes;
   }
 

@@ -4,6 +4,7 @@ import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.extents.StoredArray;
+import com.vadelma.vault.directory.schedule.PublicSizes;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.cache.BlockCache;
 import com.vadelma.vault.engine.core.LeaderContext;
@@ -100,7 +101,8 @@ public final class Rounds {
     if (context.isReceivingHandover()) {
       dirtyCount = Math.max(dirtyCount, coverBacklog.countBlocks());
     }
-    long lateCells = directory.getOldestDirtyAgeCells() - period;
+    long lateCells =
+        directory.getOldestDirtyAgeCells() - PublicSizes.computeMaxDirtyAgeCells(period);
     long excess = Math.max(dirtyCount - period / 3, lateCells / 4 - unappliedWriteBackCount);
     if (log.isLogFull() || directory.hasDirtyBlockBeforeRefresh()) {
       excess = Math.max(excess, Math.min(UNBLOCKING_STEPS, dirtyCount + SizeLadder.MIN_SIZE - 1));
