@@ -6,6 +6,7 @@ import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.FreePorts;
 import com.vadelma.vault.common.Release;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -3,6 +3,7 @@ package com.vadelma.vault.deployment;
 import static java.util.Objects.requireNonNullElse;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.FreePorts;
 import com.vadelma.vault.common.GatewayConfig.Role;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.PostgresqlConnection;

@@ -2,11 +2,11 @@ package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.FreePorts;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.MembershipFile;
-import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentBackupUpdater;

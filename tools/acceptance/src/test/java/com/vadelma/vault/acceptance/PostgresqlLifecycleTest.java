@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.FreePorts;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.File;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package com.vadelma.vault.acceptance;
 
+import com.vadelma.vault.common.FreePorts;
 import com.vadelma.vault.common.PostgresqlConnection;
-import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.file.Files;

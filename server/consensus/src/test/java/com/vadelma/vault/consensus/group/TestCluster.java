@@ -3,6 +3,7 @@ package com.vadelma.vault.consensus.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.FreePorts;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.NodeIdentity;
@@ -18,9 +19,8 @@ import com.vadelma.vault.consensus.ratis.GroupStorage;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
-import java.net.InetAddress;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,16 +35,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServer;
 
 /** Consensus servers in this process, with real sockets, TLS and files. */
 final class TestCluster implements AutoCloseable {
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 32_000));
   private static final String HOST = "127.0.0.1";
 
   final List<Node> nodes = new CopyOnWriteArrayList<>();
@@ -205,17 +200,11 @@ final class TestCluster implements AutoCloseable {
   }
 
   private static int findFreePort() {
-    return IntStream.generate(NEXT_PORT::incrementAndGet)
-        .filter(
-            port -> {
-              try (var _ = new ServerSocket(port, 1, InetAddress.getByName(HOST))) {
-                return true;
-              } catch (IOException e) {
-                return false;
-              }
-            })
-        .findFirst()
-        .orElseThrow();
+    try {
+      return FreePorts.findRange(1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** One gateway. */

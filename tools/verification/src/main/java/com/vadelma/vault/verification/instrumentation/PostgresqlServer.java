@@ -2,8 +2,8 @@ package com.vadelma.vault.verification.instrumentation;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.FreePorts;
 import com.vadelma.vault.common.PostgresqlConnection;
-import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.deployment.Processes;

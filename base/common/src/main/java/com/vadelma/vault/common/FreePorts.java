@@ -1,4 +1,4 @@
-package com.vadelma.vault.deployment;
+package com.vadelma.vault.common;
 
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -40,7 +40,7 @@ public final class FreePorts {
         "found no %d free ports from %d to %d".formatted(portCount, FIRST_PORT, END_PORT));
   }
 
-  static boolean isFree(int port) {
+  public static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return true;
     } catch (IOException e) {
