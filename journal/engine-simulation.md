@@ -74,6 +74,8 @@ Two options might each halve the cost, by estimate, and were not built: nodes wi
 | Seed 35 put 12 GB in 35 s, and exceeded the run's limit | No livelock: it took 220,000 steps at the usual 56 KB, for 20,000 missed blocks. A read-back of 714 records leaves blocks waiting for a second, which raises the rounds' size for 30 s, and a new leader inherits that size. The rounds averaged 197 steps. **This cost of constant rounds is open.** The limit is now 4 GB and 100 KB per step instead of 12 GB, which is stricter below 80,000 steps. CI went from 36 seeds to 21 for its CPU time, so it no longer has that seed. |
 | An idle shard left a log extent without one column, in the first run that checked repair | [A bug](bugs/N-unrepaired-log.md), since fixed. I first blamed a damaged slot that kept the extent, but the seed had none. |
 | 8 of 1,811 seeds had unreadable records 30 s after a provider restored them, once half of the seeds were large | [A batch of returned slots waited for clients' steps](damaged-slots.md#later-fixes). All eight ended with a full batch and missing slots. A change of the engine changes a seed's run, so a scripted test keeps the case. |
+| Seed 103602 stopped serving misses for good | [Returned slots had filled the damage table](bugs/N-returned-extents-stop-shard.md). |
+| Seed 103877 had unreadable records with two paused nodes | [A replaced array was still needed, and was not repaired](bugs/N-returned-slot-without-redundancy.md). |
 
 ## Not covered
 

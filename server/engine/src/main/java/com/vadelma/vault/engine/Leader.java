@@ -505,5 +505,10 @@ final class Leader implements RecordImporter {
     public boolean isSuperseded(long counter) {
       return directory.getDamage().isSuperseded(counter);
     }
+
+    @Override
+    public boolean isKeptForReturnedSlots(long counter) {
+      return directory.getDamage().isKeptForReturnedSlots(counter);
+    }
   }
 }

@@ -255,6 +255,42 @@ class DamagedSlotTest {
   }
 
   @Test
+  void returnedSlotSurvivesTheLossOfEachNodeAfterTheRepairOfTheLast() {
+    createStoredShard(PadFormat.SEED);
+    SlotId slot = forgeShareInJob(false);
+    runRoundsUntil(() -> getDirectory().getDamage().isSuperseded(slot.counter()));
+    fixture.scheduler.advanceTime(Duration.ofSeconds(15));
+    returnAllSlots();
+
+    for (var member : fixture.membership.listActiveNodes(slot.provider())) {
+      fixture.providers.getNode(member.id()).restart(false);
+      fixture.scheduler.advanceTime(Duration.ofSeconds(3));
+      for (int seconds = 0; fixture.getStatus().leader().repairBacklogExtents() > 0; seconds++) {
+        assertThat(seconds).isLessThan(300);
+        fixture.scheduler.advanceTime(Duration.ofSeconds(1));
+      }
+    }
+
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
+  @Test
+  void backlogCountsAReplacedArrayWhoseReturnedSlotLacksRedundancy() {
+    createStoredShard(PadFormat.SEED);
+    SlotId slot = forgeShareInJob(false);
+    runRoundsUntil(() -> getDirectory().getDamage().isSuperseded(slot.counter()));
+    int nodeId = getDirectory().findArray(slot.counter()).layout().nodeIds().getLast();
+    fixture.providers.getNode(nodeId).restart(false);
+    runRoundsUntil(() -> fixture.getStatus().leader().repairBacklogExtents() > 0);
+    runRoundsUntil(() -> fixture.getStatus().leader().repairBacklogExtents() == 0);
+
+    returnAllSlots();
+
+    assertThat(fixture.getStatus().leader().repairBacklogExtents()).isOne();
+  }
+
+  @Test
   void newLeaderKeepsAReturnedSlotThatIsMissingAgain() {
     createStoredShard(PadFormat.SEED);
     SlotId slot = forgeShareInJob(false);

@@ -93,6 +93,15 @@ public final class DamageTable {
         && listParts(counter).stream().anyMatch(damage -> damage.isSuperseded);
   }
 
+  /**
+   * Returns whether the extent with {@code counter} has returned slots, and none is missing
+   * anywhere. Blocks may still need it, until steps or a refresh end that.
+   */
+  public boolean isKeptForReturnedSlots(long counter) {
+    return isKept(counter)
+        && damageByKey.values().stream().allMatch(damage -> damage.getCount(MISSING) == 0);
+  }
+
   public int countKeptExtents() {
     return countExtents(ExtentDamage::isKept);
   }

@@ -1,6 +1,7 @@
 package com.vadelma.vault.directory.state;
 
 import com.vadelma.vault.directory.blocks.SlotArray;
+import com.vadelma.vault.directory.damage.DamageTable;
 import com.vadelma.vault.directory.damage.DamagedExtent;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.RankReference;
@@ -49,6 +50,11 @@ public final class DamageView {
   /** Returns whether an extent has been replaced, and is stored only for its damaged slots. */
   public boolean isSuperseded(long counter) {
     return tables.damage.isSuperseded(counter);
+  }
+
+  /** See {@link DamageTable#isKeptForReturnedSlots}. */
+  public boolean isKeptForReturnedSlots(long counter) {
+    return tables.damage.isKeptForReturnedSlots(counter);
   }
 
   /** Visits every damaged extent. */

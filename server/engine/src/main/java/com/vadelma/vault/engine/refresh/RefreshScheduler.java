@@ -138,12 +138,11 @@ public final class RefreshScheduler {
 
   /**
    * A returned slot keeps its extent until a later refresh, or for steps that only clients cause.
+   * No repair replaces that extent, although blocks may need it.
    */
   private boolean isBlockedByReturnedSlot() {
     return directory.getDamage().countSlots(SlotState.RETURNED) > 0
         && !isInUse.getAsBoolean()
-        && (hasExpiredExtent()
-            || directory.getOldestKeyGeneration() < context.getKeyring().getCurrentGeneration())
         && directory.getDamage().countSlots(SlotState.MISSING) == 0;
   }
 

@@ -308,7 +308,9 @@ public final class Inventory {
                     || !node.isVerified()
                     || node.lacksArray(name.counter());
           }
-          if (isDegraded && !host.isSuperseded(name.counter())) {
+          if (isDegraded
+              && (!host.isSuperseded(name.counter())
+                  || host.isKeptForReturnedSlots(name.counter()))) {
             degradedCounters.add(name.counter());
           }
         });

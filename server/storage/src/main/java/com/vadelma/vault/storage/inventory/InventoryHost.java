@@ -39,4 +39,9 @@ public interface InventoryHost {
   default boolean isSuperseded(long counter) {
     return false;
   }
+
+  /** Returns whether an extent has damaged slots that have returned, and may still be needed. */
+  default boolean isKeptForReturnedSlots(long counter) {
+    return false;
+  }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ArrayLabels;
+import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.Layout;
 import com.vadelma.vault.directory.extents.LogExtent;
@@ -102,8 +103,11 @@ final class InventoryChecker {
                 : ExpectedPart.of(extent.getPadArray(provider)));
       }
     }
-    // An extent that is kept for a damaged slot outlives its repair.
-    parts.removeIf(part -> directory.getDamage().isSuperseded(part.name().counter()));
+    // An extent that is kept for a missing slot outlives its repair, and returned slots wait for
+    // it.
+    boolean hasMissingSlots = directory.getDamage().countSlots(SlotState.MISSING) > 0;
+    parts.removeIf(
+        part -> hasMissingSlots && directory.getDamage().isSuperseded(part.name().counter()));
     for (ExpectedPart part : parts) {
       var id =
           new ExtentChecker.DecodedLabel(
