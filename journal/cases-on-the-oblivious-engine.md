@@ -59,7 +59,7 @@ No timeout, fault duration or seed changed. Each copy's differences were read by
 | `postgresql_write_probe_blocks_erasure` | pass on 871ed35c | pass on 871ed35c | pass on 5ad42de0 |
 | `reopened_replica_votes_with_truncated_log` | pass on 871ed35c | ERROR on 5ad42de0; pass on 5ad42de0 | pass on 5ad42de0 |
 | `restart_turns_free_segments_into_full_disk` | ERROR on 871ed35c | pass on 871ed35c; ERROR on 871ed35c; pass on 871ed35c; pass on 5ad42de0 | pass on 5ad42de0 |
-| `retire_without_shard_map` | pass on 871ed35c | pass on 5ad42de0 | not run |
+| `retire_without_shard_map` | pass on 871ed35c | pass on 5ad42de0 | pass on 5ad42de0 |
 | `safe_to_stop_with_peer_low_on_space` | pass on 5ad42de0 | pass on 871ed35c | pass on 5ad42de0 |
 | `scrub_misses_damaged_chunk_headers` | pass on 5ad42de0 | pass on 871ed35c | pass on 5ad42de0 |
 | `single_copy_after_return_to_operator` | pass on 5ad42de0 | pass on 871ed35c | pass on 5ad42de0 |
