@@ -92,7 +92,7 @@ Sizes follow from a formula, so these rows are calculated, for N = 270,336, T = 
 | The pad providers' jobs take turns | 0 | Yes. It allows the row above. |
 | The exact Poisson tail instead of Bernstein's bound | -0.20, and -0.12 beside the first row | No; under 1% of the bytes. |
 | Levels every 4 and 16 cycles | -0.21, and a fifth less at level 2 | No. Returned slots then take 18 periods, and `ProviderLossTest` and `RefreshTest` missed their limits. |
-| `dummy_ratio` 2; 2.5 | -0.62; -0.99 | See [the comparison](one-machine-gate.md). |
+| `dummy_ratio` 2; 2.5 | -0.62; -0.99 | See [the comparison](one-machine-steady-state.md). |
 
 **Why fewer partitions had raised the fetch p99.** That experiment halved the pad partitions too. The three pad providers share a clock, so their jobs were due together, and took
 about two thirds of the lag. Jobs finish in order, so the closing jobs waited behind them. In turns, the largest delay is one level 2 job, which is less than before at every size.

@@ -1,7 +1,7 @@
 # The oblivious engine against release 0.4.0, over the disk's whole cycle
 
 **Problem.** To become the default, the engine must saturate `hospital` with full pads at 0.9 times the rate of 0.4.0 (541274e7), with a p99 no worse.
-[Earlier runs](time-table-oblivious.md) gave 0.81, with rates that varied by 40%. **The gate is still missed: the ratio is 0.83, and the store p99 is about twice that of 0.4.0.**
+[Earlier runs](time-table-oblivious.md) gave 0.81, with rates that varied by 40%. **These runs missed the gate: the ratio is 0.83, and the store p99 is about twice that of 0.4.0.** [A later comparison](one-machine-steady-state.md) replaces them.
 
 One virtual machine with 32 vCPUs (AMD EPYC) and one disk ran three shards, six nodes per provider and the generator. Each run is a new cluster with 310,000 records and `--cache-mib 10`.
 A scratch variant of `tools/bench/measure-windows` also sampled the device and the threads' writes. Cells give each run, and times are ms. An asterisk marks a void run, with over one core of steal.
