@@ -6,7 +6,6 @@
 
 These are known from reading the code, and none was reproduced.
 
-- While an oblivious shard has missing slots, [a replaced array whose slots have returned](bugs/N-returned-slot-without-redundancy.md) is neither repaired nor in the backlog.
 - After consecutive lost writes beyond a segment's first 2 MiB, a stale chunk header can hide current chunks. Repair restores them.
 - An `import` that is killed and repeated without `--checkpoint` can exit with 0 while a write of the first run is still valid for 25 s. That write could replace one of a following import.
 - A later, separate `import` can replace a resource that a Bundle's `POST` created under an id that is no UUID.

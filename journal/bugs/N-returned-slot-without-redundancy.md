@@ -11,4 +11,6 @@ An idle shard ran that job only for the erasure deadline or a key rotation. The 
 
 **Test.** `DamagedSlotTest.returnedSlotSurvivesTheLossOfEachNodeAfterTheRepairOfTheLast`, `DamagedSlotTest.backlogCountsAReplacedArrayWhoseReturnedSlotLacksRedundancy`
 
-**What remains.** Both parts apply only while no slot of the shard is missing. With missing slots too, replaced arrays are still neither repaired nor counted. That has no test.
+**A first fix** applied only while no slot of the shard was missing. `returnedSlotSurvivesTheLossOfEachNodeWhileAnotherSlotIsMissing` still lost the record.
+
+**What remains.** A period of use allows one such refresh. A later batch that returns to an idle shard stays in the backlog, if it lacks a piece, until the next request.

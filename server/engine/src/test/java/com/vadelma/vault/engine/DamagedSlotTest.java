@@ -262,7 +262,27 @@ class DamagedSlotTest {
     fixture.scheduler.advanceTime(Duration.ofSeconds(15));
     returnAllSlots();
 
-    for (var member : fixture.membership.listActiveNodes(slot.provider())) {
+    checkRecordsAfterLosingEachNode(slot.provider());
+  }
+
+  @Test
+  void returnedSlotSurvivesTheLossOfEachNodeWhileAnotherSlotIsMissing() {
+    createStoredShard(PadFormat.SEED);
+    SlotId missingSlot = forgeShareInRound(8, true);
+    fixture.storeRecords(8, 1, 2);
+    SlotId slot = forgeShareInJob(false);
+    runRoundsUntil(() -> getDirectory().getDamage().isSuperseded(slot.counter()));
+    fixture.scheduler.advanceTime(Duration.ofSeconds(15));
+    forger.returnAllSlots();
+    forger.forgeSlot(missingSlot);
+    fixture.runUntil(() -> getDirectory().getDamage().findState(slot) == SlotState.RETURNED);
+
+    checkRecordsAfterLosingEachNode(slot.provider());
+  }
+
+  /** Waits for an empty backlog after each loss. */
+  private void checkRecordsAfterLosingEachNode(int provider) {
+    for (var member : fixture.membership.listActiveNodes(provider)) {
       fixture.providers.getNode(member.id()).restart(false);
       fixture.scheduler.advanceTime(Duration.ofSeconds(3));
       for (int seconds = 0; fixture.getStatus().leader().repairBacklogExtents() > 0; seconds++) {

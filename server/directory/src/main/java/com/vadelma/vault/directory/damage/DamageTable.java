@@ -94,12 +94,11 @@ public final class DamageTable {
   }
 
   /**
-   * Returns whether the extent with {@code counter} has returned slots, and none is missing
-   * anywhere. Blocks may still need it, until steps or a refresh end that.
+   * Returns whether the extent with {@code counter} has returned slots. Blocks may still need it,
+   * until steps or a refresh end that.
    */
   public boolean isKeptForReturnedSlots(long counter) {
-    return isKept(counter)
-        && damageByKey.values().stream().allMatch(damage -> damage.getCount(MISSING) == 0);
+    return listParts(counter).stream().anyMatch(damage -> damage.getCount(RETURNED) > 0);
   }
 
   public int countKeptExtents() {

@@ -141,9 +141,7 @@ public final class RefreshScheduler {
    * No repair replaces that extent, although blocks may need it.
    */
   private boolean isBlockedByReturnedSlot() {
-    return directory.getDamage().countSlots(SlotState.RETURNED) > 0
-        && !isInUse.getAsBoolean()
-        && directory.getDamage().countSlots(SlotState.MISSING) == 0;
+    return directory.getDamage().countSlots(SlotState.RETURNED) > 0 && !isInUse.getAsBoolean();
   }
 
   private boolean isShrinkDue() {
