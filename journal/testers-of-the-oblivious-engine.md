@@ -135,3 +135,67 @@ For erasure, random 32-byte strings were sampled from the nodes' files every 10 
 1. **Two write probes, 1.1 MB of random bytes, stayed on one node** for at least 125 s, from about the time of a provider's outage. A probe's deletion is sent once, and only the next probe repeats it. They hold no data.
 2. **After the second recovery of run 8, the rate stayed under 1,000 a second for 20 s,** during the refresh. Clients' connection attempts failed, and few requests were refused.
    About 1,500 clients were reconnecting to cold JVMs on the same 8 cores. The other two recoveries reached 2,000 within 10 s of service. The cause was not traced.
+
+## Splits, conversion and PostgreSQL
+
+No run lost a record outside a provider's rollback or gave a wrong answer, and the reading found no way to. One finding broke erasure, and is fixed.
+
+### Reading
+
+It covered `split` and `workers` in `engine`, the converter, its reader of pages and logs, and the PostgreSQL provider's statements and sessions.
+It also covered every change of the product from 613762d0 to 3abf9a19, but not the converter's reader of backups. These suspicions were wrong:
+
+| Suspicion | Why it is safe |
+| --- | --- |
+| A deposed parent activates a child after its successor has accepted writes again. | The successor revokes a freeze only after it has opened a session, which ends the old one and waits for all that it proposed. |
+| A delayed copy undoes its own retry at the child. | Each timeout raises the generation, and the child rejects lower ones. |
+| The converter drops the records of silent nodes. | It stops instead. An entry that is in no page stops it too. |
+| With two queues of dirty blocks, a checkpoint restores a removed block whose number was reused. | Only a number's last use counts, and that lies later in the log, so its extent is retained. |
+
+For the last, a replica was restored from its own checkpoint after every log entry, under overwrites of few records and short rounds.
+All 150,424 states of 100 seeds equalled the original's. Without that rule, 4 of 4 seeds failed.
+
+### Runs
+
+Each run had three gateways with 8 MiB of cache, and three closed-loop generators. They shared 8 cores with each other and, at a lower priority, with CI.
+Runs 9, 10 and 12 began on the paged engine. Its gateways and up to one node of each provider were killed under load, and one history spans the conversion.
+Each fault ran once, in the order given. The mean rate includes all outages, also the conversion's 27 to 40 s.
+
+| Run | Build, pads | Layout, blocks | Faults | Operations | Per second: mean, median, peak |
+| --- | --- | --- | --- | --- | --- |
+| 9 | e2380952, seed | 2 shards, three copies, 31,000 | A conversion that was killed while it copied, and repeated. Two nodes and a gateway on their paged disks. Leaders paused (2) and cut off (2). A whole provider rolled back by 10 s. | 423,398 | 2,460, 1,854, 10,060 |
+| 10 | e2380952, seed | 2 shards, one PostgreSQL provider, 29,000 | A conversion. PostgreSQL stopped without a checkpoint, one of its processes killed, and all paused. A paused and a cut-off leader. The file systems of one provider full for 15 s, and then those of all gateways. | 586,291 | 3,255, 2,870, 12,557 |
+| 11 | e2380952, full | 4+2, one worker, 56,000 | A split from 1 shard to 3. During the copy: the child's leader paused, killed and cut off; two empty and two paused nodes; the parent's leader paused; the worker killed. The parent's leader paused in a cutover, and killed while it deleted. A child's leader paused during that deletion. | 391,416 | 2,987, 3,117, 6,360 |
+| 12 | cf0b9d5a, seed | One PostgreSQL provider, 33,000 | A conversion. The leader restarted on an empty disk, and later led from the downloaded checkpoint. A paused and a cut-off leader. All gateways killed. PostgreSQL stopped. A split from 1 shard to 2, with the child's leader paused and killed, and all gateways killed. | 528,554 | 2,715, 3,041, 8,356 |
+
+Only run 12 had the two queues of dirty blocks. An error in its script skipped the split's later faults, and the split finished during the final read-back.
+No run had the later repair of returned slots (e6137007, 3abf9a19). The simulation found [that loss of records](bugs/N-returned-slot-without-redundancy.md), and no tester's reading or run did.
+
+Run 9 showed two errors of the checker. Its search did not apply a write of unknown outcome only to satisfy the condition of another one, and so rejected one valid record.
+It also required a complete export after the rollback; it now requires each record that was written between the rollback and the export.
+After the corrections it agreed with an exhaustive search on 4,000 histories, and detected 138 of 138 corruptions.
+
+### Promises
+
+| Promise | Result | Evidence |
+| --- | --- | --- |
+| Durable; linearizable; deleted stays deleted; bytes, media type and ETag are those of one store | Held | 1,621,761 operations, 947,701 fetches, 75,444 records read back |
+| A refusal has no effect; an unknown outcome applies at most once; keys return their first result | Held | 51,543 refused and 4,018 unknown writes; 78,795 repetitions |
+| A conversion keeps records, ETags, media types, deletes and idempotency results, also if it is killed | Held | Three conversions; 216,632 fetches of converted versions, and 502 keys repeated across one |
+| A converted gateway refuses its paged disk | Held | It exited with 2, and caught up on an empty one. |
+| Records, ETags, export partitions and keys outlive a split, which finishes by itself | Held | Three handovers. Those of run 11 took 99 s together. |
+| A provider's rollback causes errors, and no old data | Held | 6,292 records gave `page_unreadable`, none before the rollback. |
+| Those records can be overwritten or deleted, and later stores are safe | Held | None of 13,551 records was unreadable after a later write. |
+| A crash of PostgreSQL loses nothing, and nothing is answered meanwhile | Held | Three crashes; 15,267 requests during two of them |
+| Full provider disks refuse only stores, and lose nothing | Held | 38,951 `PUT`s got `disk_full`. All 47,419 fetches and 4,758 deletes that got a response were answered. |
+| Full gateway disks cause refusals, and lose nothing | Held | Once the disks were full, requests got `no_leader`, and 26 writes 504. Service returned 2 s after the space. |
+| Redundancy returns, and no process exits | Held | `status` was healthy after runs 10 to 12, and before run 9's rollback. |
+| Deleted data leaves a PostgreSQL server within the deadline, and `erased_before` advances | **Broken** after a conversion on e2380952, held on cf0b9d5a | The finding below |
+| A provider that restores its data; the limit on growth; a split with unreadable records or a `recover`; a conversion of stripes, with full pads, from a backup or killed in its commit; PostgreSQL standbys and full databases; unlinkability; lying nodes; credentials; the audit log | Not checked | |
+
+### Finding
+
+**A conversion's tombstones blocked erasure at a PostgreSQL server.** They were rows that nothing deleted, so their partition was never truncated.
+In run 10, with a deadline of 80 s, 88 of 100 sampled shares were still in its files after 112 s, and none of 300 in other partitions. `status` was healthy.
+f8e2c75e [moves the tombstones](bugs/N-conversion-without-commit-record.md). In a run with little load and a deadline of 40 s, none of 300 samples remained, and `erased_before` passed the conversion after 45 s.
+By reading, that commit moves a tombstone only while two providers list it. So the defect returns once every disk of the other three has been replaced.
