@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The providers' record of a committed conversion: one paged extent of each shard, which has no
@@ -75,20 +76,31 @@ public record Tombstones(Keyring keyring, Membership membership, StorageTranspor
     return CompletableFuture.allOf(listings.values().toArray(CompletableFuture[]::new))
         .thenCompose(
             _ -> {
+              boolean isProven = findProvenExtents(keys, listings).contains(keys.getTombstoneId());
+              // One provider's listing proves nothing, so it creates no tombstone at another.
+              List<StorageMember> holders =
+                  databases.stream()
+                      .filter(node -> isProven || listsTombstone(keys, node, listings.get(node)))
+                      .toList();
               var isDone = CompletableFuture.completedFuture(true);
-              if (!findProvenExtents(keys, listings).contains(keys.getTombstoneId())) {
-                return isDone;
-              }
-              for (StorageMember node : databases) {
+              for (StorageMember node : holders) {
                 isDone = sendAfter(isDone, node, createPut(keys, node.provider()));
               }
-              for (StorageMember node : databases) {
+              for (StorageMember node : holders) {
                 var delete = new Request.Delete(List.of(keys.getTombstone(node.provider())));
                 isDone = sendAfter(isDone, node, delete);
                 isDone = sendAfter(isDone, node, createPut(keys, node.provider()));
               }
               return isDone;
             });
+  }
+
+  private static boolean listsTombstone(
+      PagedKeys keys, StorageMember node, @Nullable CompletableFuture<Response> response) {
+    Label tombstone = keys.getTombstone(node.provider());
+    return response != null
+        && response.join() instanceof Response.Extents listing
+        && listing.extents().stream().anyMatch(summary -> summary.extent().equals(tombstone));
   }
 
   /**

@@ -54,12 +54,13 @@ class TombstonesTest {
   }
 
   @Test
-  void listingOfOneProviderCreatesNoTombstone() {
+  void tombstoneOfOneProviderIsMovedAndNotCopied() {
     partitionByProvider.put(2, 0);
+    currentPartition = 1;
 
     assertThat(tombstones.moveAtDatabases(0)).isCompletedWithValue(true);
 
-    assertThat(partitionByProvider).containsOnlyKeys(2);
+    assertThat(partitionByProvider).isEqualTo(Map.of(2, 1));
   }
 
   private static StorageMember createMember(int provider) {
