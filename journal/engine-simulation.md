@@ -76,6 +76,9 @@ Two options might each halve the cost, by estimate, and were not built: nodes wi
 | 8 of 1,811 seeds had unreadable records 30 s after a provider restored them, once half of the seeds were large | [A batch of returned slots waited for clients' steps](damaged-slots.md#later-fixes). All eight ended with a full batch and missing slots. A change of the engine changes a seed's run, so a scripted test keeps the case. |
 | Seed 103602 stopped serving misses for good | [Returned slots had filled the damage table](bugs/N-returned-extents-stop-shard.md). |
 | Seed 103877 had unreadable records with two paused nodes | [A replaced array was still needed, and was not repaired](bugs/N-returned-slot-without-redundancy.md). |
+| Seed 105142 halted a new leader | [A former leader applied an old update](bugs/N-former-leader-takes-old-update.md). |
+
+Of the first 5,638 seeds with half of the shards large, 11 failed, for these four causes. They ran on eleven commits.
 
 ## Not covered
 
