@@ -4,9 +4,8 @@
 
 ## Could lose data or answer wrongly
 
-These are known from reading the code, and none was reproduced but the first.
+These are known from reading the code, and none was reproduced.
 
-- On the oblivious engine, [a former leader can apply an old update](bugs/N-former-leader-takes-old-update.md) of the successor's stream, and then halt.
 - After consecutive lost writes beyond a segment's first 2 MiB, a stale chunk header can hide current chunks. Repair restores them.
 - An `import` that is killed and repeated without `--checkpoint` can exit with 0 while a write of the first run is still valid for 25 s. That write could replace one of a following import.
 - A later, separate `import` can replace a resource that a Bundle's `POST` created under an id that is no UUID.

@@ -1,4 +1,4 @@
-# A former leader applies an old update of the successor's stream (open)
+# A former leader applies an old update of the successor's stream (fixed)
 
 **Found by** seed 105142 of the oblivious simulation, one of about 5,600.
 
@@ -7,6 +7,6 @@
 **Cause.** A deposed leader that had not noticed it kept streaming, under the epoch of its successor. The successor then stopped leading, and accepted an update from ten log entries earlier.
 It had removed one of the update's blocks as the leader, and `RemovalHistory` records only a follower's removals.
 
-**Fix.** Not applied yet: `CacheReplicator.stopLeading` must restart the history after the applied entry.
+**Fix.** `CacheReplicator.stopLeading` restarts the history after the applied entry.
 
-**Test.** None yet. The cause was traced by logging that block's history in each cache.
+**Test.** `WarmSuccessorTest.formerLeaderRefusesAnUpdateFromBeforeItsOwnRemovals`. The cause was traced by logging that block's history in each cache.

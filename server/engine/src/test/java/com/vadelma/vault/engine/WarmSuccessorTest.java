@@ -204,6 +204,19 @@ class WarmSuccessorTest {
     checkCopy();
   }
 
+  /** A deposed leader that applies the new leader's entries can stream under the new epoch. */
+  @Test
+  void formerLeaderRefusesAnUpdateFromBeforeItsOwnRemovals() {
+    WarmState.Update update = successor.takeUpdate();
+    fixture.storeRecords(0, 50, 3);
+    fixture.shard.stopLeading();
+
+    var acknowledgement = fixture.shard.getWarmState().receiveUpdate(update.encoder().get());
+    fixture.scheduler.advanceTime(Duration.ZERO);
+
+    assertThat(acknowledgement).isCompletedExceptionally();
+  }
+
   @Test
   void incompleteCopyMakesTheSuccessorReadEverything() {
     WarmState.Update update = successor.takeUpdate();

@@ -121,6 +121,8 @@ public final class CacheReplicator implements WarmState, DirectoryListener {
     leaderMark = null;
     isLeading = false;
     cache.removeAwaitedBlocks();
+    // The leader has followed the directory itself, so the history lacks its removals.
+    removals.restartAfter(appliedSequence);
     directory.setListener(this);
     endStream();
     restartSilenceTimer();
