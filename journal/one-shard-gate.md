@@ -58,8 +58,8 @@ This is the fifth pair at 13,125/s of the first table.
 | A fetch waits for the thread, its round, providers, the commit | 1.5, 1.0, 5.6, 7.5 | 3.0, 1.1, 6.0, 14.3 |
 | A store | 1.5, 3.2, 9.3, 7.0 | 3.0, 5.2, 15.7, 15.7 |
 
-CPU time is the whole machine's, with its tunnel and the idle engine. The new engine is faster because its leader's tunnel carries half the bytes, which shortens every round trip. **In all it uses half as much CPU time again.**
-It also took 11,400 reading steps a second in this window, where the model has 8,100, because a cold working set sizes the rounds.
+CPU time is the whole machine's, with its tunnel and the idle engine. The new engine is probably faster because its leader's tunnel carries half the bytes, which shortens every round trip. **In all it uses half as much CPU time again.**
+It also took 11,400 reading steps a second in this window, where the model has 8,100. Its working set was cold, which sizes the rounds.
 
 ## Faults
 
@@ -75,4 +75,4 @@ One run each, with the build of the first table, after 0.4.0 had been stopped. A
 The restart loaded a checkpoint of 401 MB and replayed 100 MB of log. That predates b3689a66, which limits the log. Page caches survived it.
 
 A repair runs one job at a time, at the rate of the scheduled jobs, in turn with them. Each emptied pad node received 3 MB/s while workers and nodes were 17 to 26% busy.
-To rewrite the shard's 85 GB in 10 minutes it would need 140 MB/s before parity, which takes two or three jobs at once. That was not built.
+To rewrite the shard's 90 GB in 10 minutes it would need 150 MB/s before parity, which takes two or three jobs at once. That was not built.

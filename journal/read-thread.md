@@ -53,7 +53,7 @@ The shard's thread is still 60 to 68% busy at 13,125/s, and 83 to 86% when satur
 | Sealing log batches | 7 |
 | Reading replies of puts and probes | 5 |
 | Assembling and opening missed records | 5 |
-| Building the status, which visits every array four times | 3 |
+| Building the status, which visits every array several times | 3 |
 
 ## Jobs limited the saturated rate
 
@@ -71,7 +71,7 @@ An earlier cycle, just after the workers had started, gave 1,410, 3,028 and 6,36
 ## Nodes did not read 16 KB for a slot
 
 That figure divided all of a node's disk reads by their number. By thread, the pad providers' rounds read 4 KB for each slot: 110 MB/s. The scrubbers of both engines, which shared the machines, read 280 to 380 MB/s.
-A scrubber's sequential reads also started read-ahead, whose window is 8 MiB on these disks. It now prefetches exactly one chunk, and its reads fell from 200–230 to 130–150 MB/s. The effect on latency was not measured.
+A scrubber's sequential reads also started read-ahead, whose window is 8 MiB on these disks. It now prefetches exactly one chunk, and reads 130 to 150 MB/s where that of 0.4.0 reads 200 to 310. The effect on latency was not measured.
 
 ## A paused node made workers late
 

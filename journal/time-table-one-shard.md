@@ -1,6 +1,6 @@
 # Where the time goes in one full shard of the oblivious engine, on separate machines
 
-[workers.md](workers.md) has the question. Pairs are fetch / store, and times are ms.
+[workers.md](workers.md) has the question. [one-shard-gate.md](one-shard-gate.md) has a later run, and [read-thread.md](read-thread.md) corrects the fourth cost below. Pairs are fetch / store, and times are ms.
 
 ## Method
 

@@ -39,7 +39,7 @@ The links for jobs have their own event loop. On the clients' loops, a saturated
 - **The size of a job.** Its blocks are the real steps of one partition, 1.1 KB each, and their transfer delays the job's first get by milliseconds. That would show how many steps were real, and which bucket they drew.
   The message is padded to the Bernstein bound for the window's steps. That is calculated at 1.8 MB instead of at most 1.3 for a full shard, or 0.9 KB per operation.
 
-The least loaded worker is chosen by output slots, which are public. Lateness depends on the slots that a job has read and written, which its provider has counted too.
+The least loaded worker is chosen by output slots, which are public, [times the round trip of its polls](time-table-full-size.md#findings), which excludes the wait for the shard's thread. Lateness depends on the slots that a job has read and written, which its provider has counted too.
 
 ## The question for separate machines
 
