@@ -222,6 +222,10 @@ final class DefectiveEngine implements EngineDecorator {
       return new Outcome.Found(
           found.version(), found.id(), Arrays.copyOf(found.body(), found.body().length + 1));
     }
+    // An answer from before a delete would break DELETED_STAYS_DELETED, which is checked first.
+    if (operation instanceof Operation.Delete) {
+      earlierAnswers.remove(operation.tag());
+    }
     if (defect == Defect.REPEATS_EARLIER_ANSWERS && outcome instanceof Outcome.Found) {
       return earlierAnswers.computeIfAbsent(operation.tag(), _ -> outcome);
     }
