@@ -42,6 +42,13 @@ excuses only the wrong case.
 | `ArrayWriteTest`, even pacing (76f3ed67) | Confirmed | The rate follows the smaller chunk, and the times of the puts are still exact. |
 | `JobSchedulingTest`, end of pacing (76f3ed67) | Restored | An exact step had become any step in the second half of the lag. The pacer's rule gives the last round before the deadline, which the test now requires. |
 
+These changes of the oblivious engine's tests had no second reader:
+
+| Check | Change |
+| --- | --- |
+| The control `REPEATS_EARLIER_ANSWERS` | It now forgets an answer at a delete. Its seed had come to break only `DELETED_STAYS_DELETED`, and five other seeds broke both rules. |
+| The leakage control of faulted slots | Its run is 2.4 times as long, after a run at 3.8 standard errors. The limit of 4 is the same. |
+
 ## Results that varied
 
 | Observation | Cause |

@@ -14,6 +14,7 @@ They ran nothing. The simulation and the leakage suite had found none of these.
 | A gateway that died before its commit could start as paged beside converted ones, and `convert` then advised emptying the current disks. | `InterruptedConversionTest` |
 | A local conversion wrote `VERSION` before it refused a split, so the earlier release could not finish that split. | `ConversionRefusalTest` |
 | Removing the node with the highest id after an abandoned attempt blocked `convert` and `abort`. | `ConversionRefusalTest` |
+| A provider that stalled rounds raised their size if a chart was waiting. A rise now needs a backlog that unstalled rounds would have too. | `RoundSizerTest` |
 | A cold leader read log extents that only their damage keeps, so one silent node stopped all jobs. | `ProviderLossTest` |
 | A repeated delete with an expiring key was answered without the backup's proof. | `BackupTest` |
 | The guard of `abandon-slots` [passed between two batches](damaged-slots.md#later-fixes) of returning slots, and after a change of leader. | `ProviderLossTest` |
@@ -27,7 +28,6 @@ They ran nothing. The simulation and the leakage suite had found none of these.
 | Leakage | After `recover`, cover reads repeat the lost ones in order, which separates real slots from unused ones. | Take no reading step before the refresh has ended, or draw unused ranks from the seed. |
 | | Bursts and uploads pad their parts, not their totals. | Pad the total to the ladder. |
 | | Write-only steps follow the exact count of dirty blocks, which overwrites lower. | Use logged cells, as a split's child does. |
-| | The backlog of rounds grows while a provider stalls them. | Track an ideal queue. |
 | | Stores that `disk_full` refuses have no log batch. | Log them as cover. |
 | | Bulk fetches and stores share one credit. | Separate the credits. |
 

@@ -18,10 +18,13 @@ These are known from reading, or from the simulation's counts:
 - A provider with six nodes, of which two are dead, takes no writes.
 - An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.
 - A provider that lists data that it no longer serves can lose a store that is evicted before rounds meet the loss.
-- A planned change of leader [can refuse requests](acceptance-on-oblivious-engine.md#results). `DrainTest` shows it, but CI runs that class only on the paged engine.
+- With many shards, [`disk_full` comes early](time-table-full-size.md#findings), at a projected 70% of the space. At full size it refused the end of the load.
+- At full size, leadership [moved back and forth](time-table-full-size.md#findings) 40 times in five minutes, and nothing moves arrays off a slow node.
+- [A repair](one-shard-gate.md#faults) runs one job at a time, and takes about 30 minutes on a full shard.
+- Read errors at all nodes of a provider can make an idle shard [keep extents](cases-on-the-oblivious-engine.md), which delays erasure.
 - On a full store that has been overwritten, [deletes may not end `disk_full`](acceptance-on-oblivious-engine.md#a-full-provider), since nodes do not report dead bytes as spare. Adding capacity does.
 - Leaders that all last under a second delay erasure.
-- [Independent readings](reviews-of-the-oblivious-engine.md#open-and-without-tests) found 15 more, five of them in the conversion and eight leaks. [The leader](engine-leader.md#open) has three more.
+- [Independent readings](reviews-of-the-oblivious-engine.md#open-and-without-tests) found five more leaks. [The leader](engine-leader.md#open) has three more.
 
 These failed on starved cores, and were not traced: the fault scenarios half-of-gateways-down (twice), gateway-provider-cut (once in two runs) and slow-gateway-disk, `ClusterGrowthTest`,
 and large attachments beside another credential's stores. The three scenarios [passed on sixteen cores](engine-fault-tests.md#on-sixteen-cores).
@@ -56,6 +59,11 @@ These are known from reading:
 - `recovery-copy check` does not check the provider nodes' bundles or `authority/credentials.json`. During a change of passphrase, its result may depend on the gateway that answers.
 
 ## Seen and never traced
+
+On the paged engine of 0.5.0:
+
+- broken-gateway-link failed `LEADERS_ARE_STABLE` once, beside the other tests. Six seconds after the cut, all calls paused for 1.6 s, and the third gateway was elected.
+  While one follower is cut off, any silence of 0.8 s between the other two causes an election. No log names the cause of the pause.
 
 On 0.4.0:
 
