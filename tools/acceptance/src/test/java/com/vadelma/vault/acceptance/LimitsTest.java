@@ -10,6 +10,7 @@ import com.vadelma.vault.client.RecordLimits;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.crypto.RecordCipher;
 import com.vadelma.vault.directory.extents.StoredArray;
@@ -40,7 +41,7 @@ class LimitsTest {
     int capacity =
         StoredArray.SHARE_BYTES
             - RecordCipher.computeCiphertextBytes(
-                id.getBytes(StandardCharsets.UTF_8), new byte[0], MediaType.NONE);
+                id.getBytes(StandardCharsets.UTF_8), new byte[0], MediaType.NONE, IndexKeys.NONE);
     String url = cluster.getUrl(0, RECORDS + id);
     for (int size : new int[] {0, 1, capacity - 1, capacity, capacity + 1}) {
       byte[] body = TestCluster.generateRecords("size", 1, size, size).get(id);

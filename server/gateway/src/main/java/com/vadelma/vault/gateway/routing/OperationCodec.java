@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The message headers of forwarded operations and outcomes. Record bodies travel beside them.
  *
  * <pre>
- * operation: [requester] | kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id, media type (stores)
+ * operation: [requester] | kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id, media type, index keys (stores)
  *            | start time (writes with a deadline)
  * requester: kind (1) | id (8) | priority (1)
  * start time: clock id (8) | milliseconds (8)
@@ -94,6 +95,7 @@ final class OperationCodec {
         writeKey(output, store.idempotencyKey());
         writeBytes(output, store.id());
         writeText(output, store.mediaType().getText());
+        writeBytes(output, store.indexKeys().toBytes());
       }
       case Operation.Delete delete -> {
         writePrefix(output, OperationKind.DELETE, delete);
@@ -136,7 +138,9 @@ final class OperationCodec {
               readBytes(input),
               body,
               readMediaType(input),
-              readDeadline(input, clock));
+              readIndexKeys(input),
+              readDeadline(input, clock),
+              Requester.DEFAULT);
       case DELETE ->
           new Operation.Delete(tag, precondition, readKey(input), readDeadline(input, clock));
       case REQUESTER -> throw new CorruptedFrameException("the operation has two requesters");
@@ -151,9 +155,10 @@ final class OperationCodec {
 
   static void writeOutcome(ByteBuf output, Outcome outcome) {
     switch (outcome) {
-      case Outcome.Found(long version, byte[] id, _, MediaType mediaType) -> {
+      case Outcome.Found(long version, byte[] id, _, MediaType mediaType, IndexKeys indexKeys) -> {
         writeBytes(writeEnum(output, OutcomeKind.FOUND).writeLong(version), id);
         writeText(output, mediaType.getText());
+        writeBytes(output, indexKeys.toBytes());
       }
       case Outcome.Metadata(long version, int size, var mediaType) -> {
         writeEnum(output, OutcomeKind.METADATA).writeLong(version).writeInt(size);
@@ -186,7 +191,8 @@ final class OperationCodec {
   static Outcome readOutcome(ByteBuf input, byte[] body) {
     return switch (readEnum(input, OUTCOME_KINDS)) {
       case FOUND ->
-          new Outcome.Found(input.readLong(), readBytes(input), body, readMediaType(input));
+          new Outcome.Found(
+              input.readLong(), readBytes(input), body, readMediaType(input), readIndexKeys(input));
       case METADATA ->
           new Outcome.Metadata(
               input.readLong(), input.readInt(), input.readBoolean() ? readMediaType(input) : null);
@@ -243,6 +249,10 @@ final class OperationCodec {
           "unknown " + values.getClass().getComponentType().getSimpleName() + " " + ordinal);
     }
     return values[ordinal];
+  }
+
+  private static IndexKeys readIndexKeys(ByteBuf input) {
+    return IndexKeys.readFrom(input.readSlice(input.readUnsignedShort()).nioBuffer());
   }
 
   private static MediaType readMediaType(ByteBuf input) {

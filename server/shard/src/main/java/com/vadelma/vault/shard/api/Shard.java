@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.api;
 
 import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.records.RecordTable;
 import java.util.List;
@@ -33,6 +34,12 @@ public interface Shard extends LogStateMachine {
    * Fails if this replica does not lead or refuses operations.
    */
   CompletableFuture<TagListing> listTags(int partition);
+
+  /**
+   * Returns postings, including those of all stores acknowledged before the call. It never
+   * completes exceptionally, and completes on the shard thread.
+   */
+  CompletableFuture<PostingListing> listPostings(PostingRequest request);
 
   CompletableFuture<ShardStatus> getStatus();
 
