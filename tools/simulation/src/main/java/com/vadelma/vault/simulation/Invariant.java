@@ -55,7 +55,11 @@ public enum Invariant {
   /** No two steps select the same slot of an array. */
   SLOT_SELECTED_ONCE,
   /** Once a shard is idle, no node holds an extent that the directory has released. */
-  NO_LEFTOVER_EXTENTS;
+  NO_LEFTOVER_EXTENTS,
+  /** A query returns each record that had the key from its first request to its last. */
+  QUERY_IS_COMPLETE,
+  /** A query returns no record twice, and none whose fetched version was stored without the key. */
+  QUERY_IS_EXACT;
 
   /** A broken invariant, which ends the run. */
   public static final class ViolatedException extends RuntimeException {

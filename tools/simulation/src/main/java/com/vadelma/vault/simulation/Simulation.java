@@ -250,6 +250,7 @@ public final class Simulation {
       checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "overwriting lost records");
     }
     checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
+    checkService(clients.runQuery(SERVICE_TIMEOUT_NANOS), "a query after the read-back");
     waitForPlannedJobs();
     checkReplicas();
   }
@@ -274,6 +275,7 @@ public final class Simulation {
     }
     lyingNode.setLies(Set.of());
     checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "reading recovered records");
+    checkService(clients.runQuery(SERVICE_TIMEOUT_NANOS), "querying recovered records");
     clients = new SimulatedClients(cluster, recorder, "recovered-r");
     clients.startClients();
   }
