@@ -99,6 +99,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 - [The directory's tables](directory.md) (deleted)
 - [The directory of the oblivious engine](engine-directory.md)
+- [Lookup by index key](index-keys.md)
 - [PostgreSQL as a provider of the oblivious engine](engine-postgresql.md)
 - [Blocks of 512 bytes](engine-block-size.md)
 - [The Raft library](raft-library.md)
