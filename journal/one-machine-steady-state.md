@@ -3,8 +3,8 @@
 **Problem.** The engine must saturate `hospital` with full pads at 0.9 times the rate of 0.4.0 (541274e7). Its fetch and store p99 at 15,000 operations/s must be no worse.
 [The last comparison](one-machine-gate.md) gave 0.83, and twice the store p99.
 
-**Result.** The medians of 613762d0 meet both limits, with no margin: the ratio is 0.900. At higher rates its store p99 is still worse.
-The gain comes from [fewer slots](engine-costs.md), a `dummy_ratio` of 2.5, and a measurement that waits for the end of the load's short pad cycles. No change to the nodes' write path helped.
+**Result: the gate is missed.** A first comparison met both limits with no margin, at a ratio of 0.900. A second one, of later code, gave 0.865 and a worse p99 for fetches and stores.
+The medians of all six pairs give 0.876, and a store p99 of 18.0 ms against 17.2. The gain from 0.83 comes from [fewer slots](engine-costs.md), a `dummy_ratio` of 2.5, and a measurement that waits for the end of the load's short pad cycles. No change to the nodes' write path helped.
 
 ## Method
 
@@ -39,8 +39,27 @@ No run was void, and no answer was wrong.
 The engine's first saturated window had 367 errors, or 0.016% where the benchmark allows 0.01%. Their cause was not recorded; writes took 8.6 ms in one period of that window.
 Two of its loads had 253 and 46 failed attempts. Its saturated windows failed the generator's test for steady state, which all other windows passed.
 
+## Comparison of 1c148328
+
+This commit has that ratio as its default, and writes back fewer blocks. It ran on another machine. No run was void, and no answer was wrong.
+
+| | 0.4.0 | Oblivious | Medians |
+| --- | --- | --- | --- |
+| Saturated, operations/s | 46,017; 45,828; 47,119 | 38,144; 39,786; 41,761 | **0.865** |
+| Its disk KB per operation | 15.1–15.4 | 19.9–20.0 | |
+| Its fetch p99 | 61; 56; 61 | 189; 184; 161 | 61 and 184 |
+| Its store p99 | 85; 77; 85 | 127; 114; 99 | 85 and 114 |
+| Fetch p99 at 25,000/s | 118; 27; 79 | 44; 24; 29 | 79 and 29 |
+| Store p99 there | 172; 40; 115 | 95; 42; 66 | 115 and 66 |
+| Fetch p99 at 15,000/s | 15.3; 16.7; 15.2 | 16.8; 14.4; 18.5 | **15.3 and 16.8** |
+| Store p99 there | 15.7; 20.2; 16.0 | 30.5; 16.5; 63.5 | **16.0 and 30.5** |
+
+The engine's second saturated window had 954 errors, or 0.04%. Again one period had slow writes, of 9.4 ms, and the cause was not recorded. Its first load had 294 failed attempts. 0.4.0 had no error in either comparison.
+The engine's saturated windows again failed the test for steady state. Its rates lie within the first comparison's scatter, so these runs show neither a gain nor a loss from the later commits.
+
 ## Where the time goes
 
+These figures are from the first comparison.
 The limit is the disk. It takes 600 to 750 MB/s from the engine for about 20 s, and then 1,050 to 1,190 for about 12 s. The mean of about 820 MB/s allows 290,000 operations/s with the least bytes, 2.8 KB.
 One machine has no last machine to finish, so the requests over 20 ms stand for the tail.
 
@@ -78,7 +97,8 @@ An operation misses 0.41 blocks and takes 0.65 steps. About 1% of the log pads a
 ## The disk's slow state
 
 At 15,000/s, the store p99 depends on whether the window has an episode of 8 to 12 s in which writes take 2 to 3 ms instead of 0.2. Then 60 to 85% of the stores take over 20 ms.
-Both windows that followed a load had one. No window of the engine in steady state had one; it then changes 7.3 to 7.5 GB of files in 30 s, against 12.4 when saturated. At 25,000/s both releases have them.
+Both windows that followed a load had one. In steady state the engine changes 7.3 to 7.5 GB of files in 30 s, against 12.4 when saturated. I concluded that this ends the episodes, which was wrong:
+two windows of the second comparison had shorter ones, with writes of 0.6 and 1.1 ms, and those decided its p99. None of the six deciding windows of 0.4.0 had one. At 25,000/s both releases have them.
 
 The figures fit a host that accepts about 430 MB/s of newly dirtied pages while it writes its cache back. Pads are never rewritten within that time, so they cost most. A guest cannot confirm this model.
 
@@ -117,4 +137,5 @@ The shard threads are not the tail either: in one window, 66 samples at interval
 
 ## What stands in the way
 
+The rate lacks about 3%, the short episodes at 15,000/s are unexplained, and so are the errors under saturation.
 Arrays and log pads are 85% of the bytes, and follow from the steps. Stripes of 8+2 would save 17% of those, and were not built. Seeded pads, large stores and the cost of a JWT were not measured again.
