@@ -1,10 +1,10 @@
 # Whether the oblivious engine may become the default
 
-**Not yet.** The seeds are the condition that is furthest away, and the others hold only on earlier commits.
+**Not yet.** The seeds and the speed on one machine miss their conditions, and the others hold only on earlier commits.
 
 | Condition | State |
 | --- | --- |
-| 20,000 new seeds | **Missed.** 5,638 ran on eleven commits, and 11 failed, for four causes that are fixed. A seed takes 7.5 CPU-seconds. |
+| 20,000 new seeds | **Missed.** 6,368 ran on twelve commits, from seed 100000 on, and 12 failed. Eleven had four causes that are fixed, and seed 106029 [is open](untested-issues.md#the-oblivious-engine). A seed takes 7.5 CPU-seconds. |
 | All fault scenarios and acceptance tests | Each has passed, [on several builds](acceptance-on-oblivious-engine.md). **No whole run was clean.** |
 | The 101 scripts of earlier bugs | [Met](cases-on-the-oblivious-engine.md), on two earlier builds: 96 unchanged, and five as adapted copies. |
 | Three independent testers | [Met](testers-of-the-oblivious-engine.md): 6.3 million operations, and no loss or wrong answer. None ran the last fixes, and all missed a loss that a seed found. |
