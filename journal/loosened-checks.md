@@ -42,12 +42,15 @@ excuses only the wrong case.
 | `ArrayWriteTest`, even pacing (76f3ed67) | Confirmed | The rate follows the smaller chunk, and the times of the puts are still exact. |
 | `JobSchedulingTest`, end of pacing (76f3ed67) | Restored | An exact step had become any step in the second half of the lag. The pacer's rule gives the last round before the deadline, which the test now requires. |
 
-These changes of the oblivious engine's tests had no second reader:
+A reader also compared these changes of the oblivious engine's tests:
 
-| Check | Change |
-| --- | --- |
-| The control `REPEATS_EARLIER_ANSWERS` | It now forgets an answer at a delete. Its seed had come to break only `DELETED_STAYS_DELETED`, and five other seeds broke both rules. |
-| The leakage control of faulted slots | Its run is 2.4 times as long, after a run at 3.8 standard errors. The limit of 4 is the same. |
+| Check | Verdict | Reason |
+| --- | --- | --- |
+| The control `REPEATS_EARLIER_ANSWERS` (8fce943b) | Confirmed | It now forgets an answer at a delete, since its seed had come to break only `DELETED_STAYS_DELETED`. The rule and the seed are the same. |
+| The leakage control of faulted slots | Easier to pass | Its run is 2.4 times as long, after one at 3.8 standard errors. That is the length of the run without the defect, and the limit of 4 is the same. |
+| The check of round sizes (881232d8) | Looser, as the product is | Twice as many sizes pass from 16 on, so providers see a finer mean. |
+| `TakeoverTest`, the end of the catch-up (5ad42de0) | **Weaker; not restored** | It checks the order of jobs instead of a limit of 600 ms, which staggered pad jobs exceeded. It needs a time limit again. |
+| `ReferenceComparisonTest.blocksSurviveGrowthAndShrinking` (881232d8) | Slightly looser | Its workload grew by half, and its least count of misses did not. |
 
 ## Results that varied
 
