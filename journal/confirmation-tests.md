@@ -26,7 +26,7 @@ tell from the put that it delayed, so every design would exceed chance. It now g
 ## Results on the current write path
 
 The shard code is that of 3dbbf75, which schedules rounds without faults as 0.1.0 does. Virtual time, 200,000 records, seed 1, one run each.
-Each cell is **suite / model**. The other loads are in [docs/security.md](../docs/security.md#measured-results).
+Each cell is **suite / model**. The other loads are in [docs/concepts/security.md](../docs/concepts/security.md#measured-results).
 
 | Operations per round | 1 | 5 | 30 | 100 |
 | --- | --- | --- | --- | --- |
@@ -61,7 +61,7 @@ The first case that applies:
 2. The test already has a limit that holds at every load: use it.
 3. A row of the small suite, which must not fail by noise: twice the greatest of 12 runs.
 4. Otherwise no regression: the greatest figure for that test and workload, at any load, plus four standard errors, rounded to 0.01.
-   Figures are from the release's docs/security.md. Its busy cluster was overloaded, so busy rows also count one virtual run at 100 operations
+   Figures are from the release's docs/concepts/security.md. Its busy cluster was overloaded, so busy rows also count one virtual run at 100 operations
    per round. The standard error counts at most 4,000 guesses, because guesses of one round are correlated.
 
 | Rows | Count | Case | Basis | Limit |

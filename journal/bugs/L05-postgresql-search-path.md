@@ -21,12 +21,12 @@ truncation took a partition without count rows for empty.
 - No statement drops a table.
 - A partition is truncated only if a query under its exclusive lock finds no share. That also covers a restore that
   loads the shares before the counts.
-- docs/storage.md has the SQL that merges the two sets of tables which the bug leaves.
+- docs/operations/storage.md has the SQL that merges the two sets of tables which the bug leaves.
 - Each share names its owner too. When a partition has shares but no count rows, the maintenance restores those rows, so that the
   owners list the extents and delete the released ones.
 
 Shares that release 0.3.0 wrote have no owner. If they lose their counts before the sweep rewrites them, the operator must delete
-them as docs/storage.md describes. Listing them for every owner is unsafe: a document's backup deletes the extents that it cannot open.
+them as docs/operations/storage.md describes. Listing them for every owner is unsafe: a document's backup deletes the extents that it cannot open.
 
 ## Test
 

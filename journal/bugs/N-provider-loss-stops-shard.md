@@ -1,6 +1,6 @@
 # A provider that loses most of its data stops the oblivious engine's shards
 
-**Found by** a reading of the engine against `docs/guarantees.md`, which promises that the affected records give 503 and can be overwritten.
+**Found by** a reading of the engine against `docs/concepts/guarantees.md`, which promises that the affected records give 503 and can be overwritten.
 
 **Symptom.** All nodes of one provider return with empty or old disks. Cached records are still served, and stores succeed until their blocks fill the cache or the retained log.
 From then on every store and every miss gets 503 `overloaded`, until the provider's data returns. No answer is wrong. The gateway's log names the provider.

@@ -78,7 +78,7 @@ final class UpgradeCommand {
       description = {
         "Convert a stopped cluster from the paged engine to the oblivious one.",
         "Stop all gateways, then run this on each of their machines at the same time. It can be"
-            + " interrupted and repeated. See docs/conversion.md."
+            + " interrupted and repeated. See docs/operations/conversion.md."
       })
   int convertCluster(
       @Parameters(arity = "1..*", paramLabel = "BUNDLE", description = BUNDLE_DESCRIPTION)

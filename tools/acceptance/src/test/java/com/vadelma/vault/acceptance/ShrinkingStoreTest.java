@@ -14,9 +14,9 @@ class ShrinkingStoreTest {
   private static final Duration IDLE_DURATION = Duration.ofSeconds(4);
 
   /**
-   * On the oblivious engine, the slots at all providers that docs/operations.md bounds: twice the
-   * arrays of 3,100 blocks in 32 closing partitions, and the log. On the paged one, the bound of
-   * docs/architecture.md for the sweep's least target of 4,096 slots.
+   * On the oblivious engine, the slots at all providers that docs/operations/cluster.md bounds:
+   * twice the arrays of 3,100 blocks in 32 closing partitions, and the log. On the paged one, the
+   * bound of docs/internals/architecture.md for the sweep's least target of 4,096 slots.
    */
   private static final int MAX_STORED_SLOTS = TestCluster.IS_OBLIVIOUS ? 220_000 : 12_970;
 

@@ -105,7 +105,7 @@ class SweepConvergenceTest {
         .isZero();
   }
 
-  /** The bound is that of docs/architecture.md. */
+  /** The bound is that of docs/internals/architecture.md. */
   private void assertConvergence() {
     assertWritesStop();
     long livePages = leader.getDirectory().getRecords().estimateLivePages();

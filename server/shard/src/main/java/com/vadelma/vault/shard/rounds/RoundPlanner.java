@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The privacy policy: how many pages of each kind a read round, a log batch and a flush have. Each
- * method is a pure function of its arguments, and none of them names a page. docs/security.md says
- * what each rule hides.
+ * method is a pure function of its arguments, and none of them names a page.
+ * docs/concepts/security.md says what each rule hides.
  */
 public class RoundPlanner {
   /** A record of more fragments moves in bulk, which shows its size. */
