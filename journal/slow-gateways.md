@@ -61,6 +61,26 @@ so these times show the mechanism, not its speed.
 
 Noise in the members delays a decision, as it should. A gateway that has never led runs a leader's code uncompiled, which took seconds on these cores.
 
+## Transfers without a cause
+
+The logs of [the full-size run](time-table-full-size.md#findings) have 252 transfers. The comparison caused 55, and 131 returned a shard to its preferred leader. The other 66 logged no cause.
+In the five worst minutes there were 33 of those and 30 returns, and none by the comparison.
+
+The first suspect was the write probe, since many transfers were close to a failed one. But the leader's own probes move nothing on this engine. Both had one cause, a slow node:
+
+1. A replica counts as warm while its refill would read at most 8,192 steps. A leader's mark stays before its oldest open round, so one late get made the leader itself cold within about a second.
+2. A cold leader hands over to a warm member. That rule was meant for the winner of an election.
+3. The successor's mark comes from the leader, so it was never further. But its report was older, and still said warm. It then read the same late round, and often handed back in the same way.
+
+A leader that has been warm in its term now keeps the shard (`SuccessorTest`), and each transfer logs its cause.
+
+| Rejected | Reason |
+| --- | --- |
+| A leader always reports itself as warm | After a transfer, that report would draw the shard back from a successor whose mark is equal. |
+| Compare marks instead of flags | A report is up to 1 s old, so it needs a margin, which is the same rule. |
+
+One transfer followed an urgent move to a member without the copy, which handed back after 1.4 s, when the old leader was no longer slower. That stays, since it saved a whole refill.
+
 ## Not measured
 
 The required times at 70% of the sustained rate, the delay of a planned transfer, and the gain on separate machines.

@@ -65,7 +65,7 @@ Machines were 30 to 45% idle, so this is a tail and not a lack of capacity. In t
 1. **A few slow nodes set the rate of their shards, and nothing moves off them.** The busiest had 16 to 57% steal and no idle time. Every round reads 16 data nodes and every job writes to 6, so most shards had one.
    Jobs then use up their lag, and rounds stop. Shards hedged 235 gets a second each at 105,000/s, against 7 to 56 on a lone shard, and each hedge reads five more nodes. New arrays must avoid slow nodes, and parity must rotate; neither is built.
 2. **Nodes pay for messages, not for operations.** They used 84 cores at 52,500/s, 90 at 105,000/s and 95 at 195,000/s, since rounds and probes are constant. With 48 nodes per provider a node is in two shards' layouts, and a third of the nodes have data columns of both. Fewer, larger nodes, or a longer round delay, were not tried.
-3. **Leadership moved back and forth.** There were 11 transfers in the run at 105,000/s and 40 in five minutes, many of them reversed within 1 to 20 s. Most logged no cause, and many were close to a failed write probe. On a lone shard a transfer delays requests by up to 1.3 s. Not traced.
+3. **Leadership moved back and forth.** There were 11 transfers in the run at 105,000/s and 40 in five minutes, many of them reversed within 1 to 20 s. Most logged no cause, and many were close to a failed write probe. On a lone shard a transfer delays requests by up to 1.3 s. [Traced later](slow-gateways.md#transfers-without-a-cause).
 4. **The growth limit refused stores with the disks 34% full.** `GrowthLimit` multiplies this shard's growth at a provider by the number of shards, although a quarter of them have the smaller closing role there.
    It estimated 80% where 70% is right, and refused the last 0.2% of the load and then every create of `hospital`. **Not fixed.** The runs raised the limit in a patch that is not committed.
 5. **Slow workers attracted jobs.** A worker with 30 to 50% steal missed the poll timeout of 300 ms, lost all its jobs, and was then the least loaded one: 265 times in 100 s. See the next table. A worker's one tunnel thread carried 450 to 550 MB/s, so 28 workers of 2 cores would probably do better.

@@ -21,7 +21,7 @@ These are known from reading, or from the simulation's counts:
 - Seed 106029 fails `MAKES_PROGRESS` on 8fce943b, repeatably: a record still gives `page_unreadable` 30 s after the faults, so it may be lost. After a recovery, one provider had withheld all slots during drains and changes of operator. It is not traced.
 - Two of six saturated windows on one machine had [0.016 and 0.04% of errors](one-machine-steady-state.md), whose cause was not recorded.
 - With many shards, [`disk_full` comes early](time-table-full-size.md#findings), at a projected 70% of the space. At full size it refused the end of the load.
-- At full size, leadership [moved back and forth](time-table-full-size.md#findings) 40 times in five minutes, and nothing moves arrays off a slow node.
+- Nothing moves arrays off [a slow node](time-table-full-size.md#findings).
 - [A repair](one-shard-gate.md#faults) runs one job at a time, and takes about 30 minutes on a full shard.
 - Read errors at all nodes of a provider can make an idle shard [keep extents](cases-on-the-oblivious-engine.md), which delays erasure.
 - On a full store that has been overwritten, [deletes may not end `disk_full`](acceptance-on-oblivious-engine.md#a-full-provider), since nodes do not report dead bytes as spare. Adding capacity does.

@@ -53,9 +53,19 @@ final class GroupBalancer {
   /** How long a leader that is leaving the group waits for a member to become warm. */
   private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(60);
 
+  // The causes of a transfer.
+  private static final String STOPPING = "this gateway is stopping";
+  private static final String CANNOT_SERVE = "this gateway cannot serve";
+  private static final String SLOWER = "this gateway is slower, or has a fault";
+  private static final String COLD = "this gateway was elected without the leader's cache";
+  private static final String PLACEMENT = "the placement prefers that gateway";
+
   /** A transfer in progress. Completing {@code deadline} ends the wait for its preparation. */
   private record Transfer(
       String target, CompletableFuture<Boolean> deadline, CompletableFuture<Boolean> result) {}
+
+  /** A transfer that should start. {@code cause} is for the node log. */
+  private record Handover(String target, String cause) {}
 
   private final ConsensusConfig config;
   private final String self;
@@ -116,6 +126,7 @@ final class GroupBalancer {
         }
         return;
       }
+      successors.recordLeaderTick(state.term());
       updateReadyPeers(state, reports);
       selector.updateSelection(state, reports, listPossibleTargets());
       successors.selectSuccessor(listSuccessorCandidates(reports));
@@ -138,27 +149,32 @@ final class GroupBalancer {
     List<String> desired = getSelectedMembers();
     boolean isMembershipCurrent =
         reports.values().stream().allMatch(report -> report.membershipVersion() <= version);
-    Optional<String> successor =
+    Optional<Handover> handover =
         findEmergencySuccessor(state, desired, reports, isDraining)
-            .or(() -> findHealthySuccessor(reports))
+            .map(peer -> new Handover(peer, isDraining ? STOPPING : CANNOT_SERVE))
+            .or(() -> findHealthySuccessor(reports).map(peer -> new Handover(peer, CANNOT_SERVE)))
             .or(
                 () ->
                     selector
                         .findTarget()
-                        .filter(peer -> selector.isUrgent() || canServeAtOnce(reports, peer)))
-            .or(() -> successors.findWarmerMember(state, reports, selector::isNoSlower))
+                        .filter(peer -> selector.isUrgent() || canServeAtOnce(reports, peer))
+                        .map(peer -> new Handover(peer, SLOWER)))
+            .or(
+                () ->
+                    successors
+                        .findWarmerMember(state, reports, selector::isNoSlower)
+                        .map(peer -> new Handover(peer, COLD)))
             .or(
                 () ->
                     !isDraining && isMembershipCurrent
-                        ? findPreferredSuccessor(desired, reports)
-                            .or(() -> findFasterSuccessor(reports))
+                        ? findPlannedHandover(desired, reports)
                         : Optional.empty());
-    if (successor.isPresent()) {
+    if (handover.isPresent()) {
       // A gateway that is stopping cannot wait for other shards' moves.
-      if (!isDraining && !selector.tryBeginTransfer(successor.get())) {
+      if (!isDraining && !selector.tryBeginTransfer(handover.get().target())) {
         return;
       }
-      startTransfer(successor.get());
+      startTransfer(handover.get());
     } else {
       List<String> members =
           new MemberPlanner(
@@ -183,6 +199,13 @@ final class GroupBalancer {
     nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
   }
 
+  private Optional<Handover> findPlannedHandover(
+      List<String> desired, Map<String, PeerReport> reports) {
+    return findPreferredSuccessor(desired, reports)
+        .map(peer -> new Handover(peer, PLACEMENT))
+        .or(() -> findFasterSuccessor(reports).map(peer -> new Handover(peer, SLOWER)));
+  }
+
   private List<String> getSelectedMembers() {
     return selector.findSubstitutedMembers().orElseGet(() -> config.getDesiredMembers(shard));
   }
@@ -193,12 +216,14 @@ final class GroupBalancer {
         .collect(Collectors.toSet());
   }
 
-  private void startTransfer(String target) {
+  private void startTransfer(Handover handover) {
+    String target = handover.target();
     if (health.requiresHandover()) {
       LOG.warn("shard {}: this leader cannot serve, because {}", shard, health.getFault());
       health.recordHandover();
     }
-    LOG.info("shard {}: transferring the leadership to {}", shard, target);
+    LOG.info(
+        "shard {}: transferring the leadership to {}, because {}", shard, target, handover.cause());
     readySinceNanos.remove(target);
     var deadline = new CompletableFuture<Boolean>();
     CompletableFuture<Boolean> result =

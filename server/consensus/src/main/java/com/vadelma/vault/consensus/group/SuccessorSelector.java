@@ -35,6 +35,9 @@ final class SuccessorSelector implements AutoCloseable {
   private volatile long drainStartNanos;
   private long lastCandidateNanos;
 
+  /** The last term in which this member was a warm leader. */
+  private long warmLeaderTerm = -1;
+
   SuccessorSelector(int shard, StateMachineDriver driver, PeerNetwork network) {
     this.shard = shard;
     this.driver = driver;
@@ -96,15 +99,29 @@ final class SuccessorSelector implements AutoCloseable {
     driver.setExpectsTransfer(findWarmerMember(state, reports, canTakeOver).isPresent());
   }
 
-  /** Returns a member that would serve at once, if this one would not. */
+  /** Call it at each tick as the leader of {@code term}. */
+  void recordLeaderTick(long term) {
+    if (isSelfWarm()) {
+      warmLeaderTerm = term;
+    }
+  }
+
+  /**
+   * Returns a member that would serve at once, if this one would not.
+   *
+   * <p>A leader that has been warm keeps its shard. It turns cold while a read is late, and its
+   * successor, which gets its state from it, then only seems warmer because its report is older.
+   */
   Optional<String> findWarmerMember(
       MemberState state, Map<String, PeerReport> reports, Predicate<PeerReport> canTakeOver) {
+    if (isSelfWarm() || (state.role() == Role.LEADER && state.term() == warmLeaderTerm)) {
+      return Optional.empty();
+    }
     return state.members().stream()
         .filter(
             peer -> {
               PeerReport report = reports.get(peer);
-              return !isSelfWarm()
-                  && report != null
+              return report != null
                   && report.isWarm(shard)
                   && !report.isDraining()
                   && report.getHealth(shard) == MemberHealth.HEALTHY

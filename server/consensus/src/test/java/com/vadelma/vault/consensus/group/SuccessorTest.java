@@ -65,6 +65,23 @@ class SuccessorTest {
     }
   }
 
+  /** A late round makes the leader cold before the reports of its successor show the same. */
+  @Test
+  void leaderThatWasWarmKeepsItsShardWhileItsReadsAreLate() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node preferred = cluster.nodes.get(0);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> preferred.isLeading(0));
+      waitForUpdates(cluster, 10);
+      long term = preferred.getStatus().term();
+
+      getReplica(preferred).warmCondition = () -> false;
+      Thread.sleep(OBSERVATION_TIME);
+
+      assertThat(preferred.getStatus().term()).isEqualTo(term);
+    }
+  }
+
   @Test
   void shardReturnsToItsPreferredLeaderOnlyAfterTheLeaderHasCaughtUp() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
