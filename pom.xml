@@ -218,6 +218,11 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <groupId>org.greenbytes.http</groupId>
+        <artifactId>structured-fields</artifactId>
+        <version>0.6</version>
+      </dependency>
+      <dependency>
         <groupId>com.bucket4j</groupId>
         <artifactId>bucket4j_jdk17-core</artifactId>
         <version>8.21.0</version>

@@ -31,6 +31,9 @@ paths:
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
+            Vadelma-Index-Keys:
+              description: The record's index keys, if it has any, as in a store.
+              schema: {type: string}
           content:
             application/octet-stream:
               schema: {type: string, format: binary}
@@ -75,6 +78,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IndexKeys"
       requestBody:
         description: 0 bytes to 16 MiB, sent as they are. An empty body stores an empty record.
         required: true
@@ -179,6 +183,41 @@ paths:
                   records: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
         4XX: {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Refused"}
+  /v1/query:
+    post:
+      operationId: queryRecords
+      summary: Fetch one page of the records that have an index key
+      description: >-
+        The pages together hold, once each, every record that had the key from the first request to
+        the last and that the credential may read. A page may be short or empty although more follow.
+        If a shard or a record cannot answer, the request is refused, and can be repeated with the
+        same cursor. Each returned record is authorized, rate-limited and audited.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [index_key]
+              additionalProperties: false
+              properties:
+                index_key: {type: string, description: 1 to 256 bytes of UTF-8.}
+                limit: {type: integer, minimum: 1, default: 100, description: "A value above 1,024 counts as 1,024."}
+                cursor: {type: [string, "null"], description: That of the previous page.}
+      responses:
+        "200":
+          description: Each result has status 200.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, cursor]
+                additionalProperties: true
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
+                  cursor: {type: [string, "null"], description: Null on the last page.}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/export:
     get:
       operationId: countPartitions
@@ -215,6 +254,7 @@ paths:
                       id: {type: string}
                       etag: {type: string}
                       media_type: {type: string, description: Absent if the store gave none.}
+                      index_keys: {type: array, items: {type: string}, description: Absent if there are none.}
                       body_base64: {type: string}
                   - type: object
                     required: [end, count]
@@ -690,6 +730,13 @@ components:
       in: header
       description: On a store, `*` to create only. On a fetch, the ETag that the caller has.
       schema: {type: string}
+    IndexKeys:
+      name: Vadelma-Index-Keys
+      in: header
+      description: >-
+        An RFC 9651 list of up to 16 strings or display strings, each of 1 to 256 bytes of UTF-8.
+        They replace the record's index keys.
+      schema: {type: string}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -778,6 +825,11 @@ components:
       properties:
         body_base64: {type: string, description: "0 bytes to 16 MiB, in Base64 with padding."}
         media_type: {type: string, description: The Content-Type that fetches return.}
+        index_keys:
+          description: Those by which queries find the record. They replace its earlier ones.
+          type: [array, "null"]
+          maxItems: 16
+          items: {type: string}
     AuditQuery:
       description: An entry matches if it satisfies every property that is given.
       type: object
@@ -801,6 +853,7 @@ components:
         status: {type: integer, description: "200, 403, 404, 413, 429 or 503."}
         etag: {type: string}
         media_type: {type: string}
+        index_keys: {type: array, items: {type: string}, description: Absent if there are none.}
         body_base64: {type: string}
         code: {type: string, description: As in Problem.}
         detail: {type: string}

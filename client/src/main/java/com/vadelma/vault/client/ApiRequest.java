@@ -100,7 +100,10 @@ public record ApiRequest(
   }
 
   boolean isReadOnly() {
-    return method.equals("GET") || method.equals("HEAD") || path.equals(BatchFetch.PATH);
+    return method.equals("GET")
+        || method.equals("HEAD")
+        || path.equals(BatchFetch.PATH)
+        || path.equals(QueryPage.PATH);
   }
 
   private static void requireToken(String name, String value) {

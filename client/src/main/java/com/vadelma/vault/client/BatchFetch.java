@@ -93,10 +93,13 @@ final class BatchFetch implements RetryingCall.Attempts {
         status, PROBLEM_HEADERS::get, result.toString().getBytes(StandardCharsets.UTF_8));
   }
 
-  private static StoredRecord parseRecord(JsonNode record) {
+  static StoredRecord parseRecord(JsonNode record) {
+    var indexKeys = new ArrayList<String>();
+    record.path("index_keys").forEach(key -> indexKeys.add(key.asText()));
     return new StoredRecord(
         Base64.getDecoder().decode(record.required("body_base64").asText()),
         record.required("etag").asText(),
-        record.required("media_type").asText());
+        record.required("media_type").asText(),
+        List.copyOf(indexKeys));
   }
 }

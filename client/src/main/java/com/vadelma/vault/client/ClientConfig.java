@@ -1,5 +1,7 @@
 package com.vadelma.vault.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.vadelma.vault.network.ApiHeaders;
@@ -13,7 +15,15 @@ import java.util.List;
 
 /** The settings of a {@link VaultClient}, which copies them when it is created. */
 public final class ClientConfig {
-  static final ObjectMapper JSON = new ObjectMapper();
+  /** Its strings hold the largest record in Base64. */
+  static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxStringLength(2 * RecordLimits.MAX_BODY_BYTES)
+                      .build())
+              .build());
 
   /** Well within the 5 minutes for which gateways remember an idempotency key. */
   private static final Duration MAX_RETRY_TIMEOUT = Duration.ofSeconds(60);

@@ -35,7 +35,10 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   static Connection installOn(ConnectionPool pool, Channel channel) {
     var connection = new Http1Connection(pool, channel);
-    var decoderConfig = new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES);
+    var decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxChunkSize(MAX_CHUNK_BYTES)
+            .setMaxHeaderSize(RecordLimits.MAX_RESPONSE_HEADER_BYTES);
     channel.pipeline().addLast(new HttpClientCodec(decoderConfig, false, false), connection);
     return connection;
   }

@@ -43,7 +43,10 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
         new Http2ConnectionHandlerBuilder()
             .server(false)
             .initialSettings(
-                Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
+                Http2Settings.defaultSettings()
+                    .pushEnabled(false)
+                    .initialWindowSize(WINDOW_BYTES)
+                    .maxHeaderListSize(RecordLimits.MAX_RESPONSE_HEADER_BYTES))
             .gracefulShutdownTimeoutMillis(0)
             .frameListener(this)
             .build();

@@ -3,12 +3,19 @@ package com.vadelma.vault.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import java.util.List;
+import java.util.Set;
 
-/** The limits of ids, bodies and media types, which the client checks before it sends a request. */
+/** The limits of a record's parts, which the client checks before it sends a request. */
 public final class RecordLimits {
   public static final int MAX_ID_BYTES = 256;
   public static final int MAX_BODY_BYTES = 16 << 20;
   public static final int MAX_MEDIA_TYPE_LENGTH = 512;
+  public static final int MAX_INDEX_KEY_COUNT = 16;
+  public static final int MAX_INDEX_KEY_BYTES = 256;
+
+  /** Holds the longest index keys, even if each of their bytes is escaped. */
+  static final int MAX_RESPONSE_HEADER_BYTES = 32 << 10;
 
   static final String PATH_PREFIX = "/v1/records/";
 
@@ -16,14 +23,30 @@ public final class RecordLimits {
 
   /** Throws {@link IllegalArgumentException} unless {@code id} is 1 to 256 bytes of UTF-8. */
   public static void checkId(String id) {
-    byte[] bytes = id.getBytes(UTF_8);
-    if (bytes.length == 0 || bytes.length > MAX_ID_BYTES) {
+    checkText("id", id, MAX_ID_BYTES);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} for over 16 distinct keys, or one that is not 1 to 256
+   * bytes of UTF-8.
+   */
+  public static void checkIndexKeys(List<String> keys) {
+    if (keys.size() > MAX_INDEX_KEY_COUNT && Set.copyOf(keys).size() > MAX_INDEX_KEY_COUNT) {
       throw new IllegalArgumentException(
-          "id has " + bytes.length + " bytes; use 1 to " + MAX_ID_BYTES + " bytes of UTF-8");
+          "the record has " + keys.size() + " index keys; use at most " + MAX_INDEX_KEY_COUNT);
+    }
+    keys.forEach(key -> checkText("index key", key, MAX_INDEX_KEY_BYTES));
+  }
+
+  private static void checkText(String name, String text, int maxBytes) {
+    byte[] bytes = text.getBytes(UTF_8);
+    if (bytes.length == 0 || bytes.length > maxBytes) {
+      throw new IllegalArgumentException(
+          name + " has " + bytes.length + " bytes; use 1 to " + maxBytes + " bytes of UTF-8");
     }
     // The encoder replaces an unpaired surrogate with '?', which would name another record.
-    if (!new String(bytes, UTF_8).equals(id)) {
-      throw new IllegalArgumentException("id has an unpaired surrogate; use valid Unicode");
+    if (!new String(bytes, UTF_8).equals(text)) {
+      throw new IllegalArgumentException(name + " has an unpaired surrogate; use valid Unicode");
     }
   }
 

@@ -1,5 +1,6 @@
 package com.vadelma.vault.client;
 
+import com.vadelma.vault.network.IndexKeysHeader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -10,6 +11,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,6 +104,33 @@ public final class VaultClient implements AutoCloseable {
 
   public CompletableFuture<Map<String, StoredRecord>> getAllAsync(Collection<String> ids) {
     return new MultiRecordFetch(ids, this::startCall, this::getAsync).fetchRecords();
+  }
+
+  /**
+   * Returns, by id, every record that the credential may read and that has {@code indexKey}
+   * throughout the call. It is not a snapshot. Use {@link #queryPage} if they may not fit in
+   * memory.
+   */
+  public Map<String, StoredRecord> query(String indexKey) {
+    var records = new LinkedHashMap<String, StoredRecord>();
+    String cursor = null;
+    do {
+      QueryPage page = queryPage(indexKey, QueryPage.MAX_LIMIT, cursor);
+      records.putAll(page.records());
+      cursor = page.cursor();
+    } while (cursor != null);
+    return records;
+  }
+
+  /** Returns up to {@code limit} records of a query. {@code cursor} is null for the first page. */
+  public QueryPage queryPage(String indexKey, int limit, @Nullable String cursor) {
+    return awaitResult(() -> queryPageAsync(indexKey, limit, cursor));
+  }
+
+  public CompletableFuture<QueryPage> queryPageAsync(
+      String indexKey, int limit, @Nullable String cursor) {
+    return callAsync(QueryPage.createRequest(indexKey, limit, cursor))
+        .thenApply(QueryPage::parseResponse);
   }
 
   /** Fetches a record unless it still has the ETag of {@code known}, which is then returned. */
@@ -251,6 +280,11 @@ public final class VaultClient implements AutoCloseable {
     if (options.mediaType() != null) {
       request = request.withHeader("content-type", options.mediaType());
     }
+    if (!options.indexKeys().isEmpty() && request.method().equals("PUT")) {
+      request =
+          request.withHeader(
+              IndexKeysHeader.NAME, IndexKeysHeader.formatHeader(options.indexKeys()));
+    }
     String key = options.idempotencyKey();
     if (key == null && retryTimeoutNanos > 0) {
       key = idempotencyKeyPrefix + idempotencyKeyCount.incrementAndGet();
@@ -265,7 +299,11 @@ public final class VaultClient implements AutoCloseable {
     String mediaType =
         Objects.requireNonNullElse(
             response.getHeader("content-type"), StoredRecord.DEFAULT_MEDIA_TYPE);
-    return Optional.of(new StoredRecord(response.getBody(), requireEtag(response), mediaType));
+    List<String> indexKeys =
+        IndexKeysHeader.parseHeader(
+            Objects.requireNonNullElse(response.getHeader(IndexKeysHeader.NAME), ""));
+    return Optional.of(
+        new StoredRecord(response.getBody(), requireEtag(response), mediaType, indexKeys));
   }
 
   private static String requireEtag(ApiResponse response) {

@@ -1,20 +1,24 @@
 package com.vadelma.vault.client;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The condition and idempotency key of a store or delete, and the media type of a store.
+ * The condition and idempotency key of a store or delete, and the media type and index keys of a
+ * store.
  *
  * @param ifMatch the ETag that the record must have, or null
  * @param ifAbsent whether the record must not exist
  * @param idempotencyKey the caller's key; if null, a client that retries generates one
  * @param mediaType the Content-Type that fetches will return, or null; a delete ignores it
+ * @param indexKeys those by which queries find the record; they replace its earlier ones
  */
 public record WriteOptions(
     @Nullable String ifMatch,
     boolean ifAbsent,
     @Nullable String idempotencyKey,
-    @Nullable String mediaType) {
+    @Nullable String mediaType,
+    List<String> indexKeys) {
   public static final WriteOptions UNCONDITIONAL = new WriteOptions(null, false, null);
   public static final WriteOptions IF_ABSENT = new WriteOptions(null, true, null);
 
@@ -25,6 +29,16 @@ public record WriteOptions(
     if (mediaType != null) {
       RecordLimits.checkMediaType(mediaType);
     }
+    indexKeys = List.copyOf(indexKeys);
+    RecordLimits.checkIndexKeys(indexKeys);
+  }
+
+  public WriteOptions(
+      @Nullable String ifMatch,
+      boolean ifAbsent,
+      @Nullable String idempotencyKey,
+      @Nullable String mediaType) {
+    this(ifMatch, ifAbsent, idempotencyKey, mediaType, List.of());
   }
 
   public WriteOptions(@Nullable String ifMatch, boolean ifAbsent, @Nullable String idempotencyKey) {
@@ -40,14 +54,18 @@ public record WriteOptions(
   }
 
   public WriteOptions withIdempotencyKey(String key) {
-    return new WriteOptions(ifMatch, ifAbsent, key, mediaType);
+    return new WriteOptions(ifMatch, ifAbsent, key, mediaType, indexKeys);
   }
 
   public WriteOptions withMediaType(@Nullable String newMediaType) {
-    return new WriteOptions(ifMatch, ifAbsent, idempotencyKey, newMediaType);
+    return new WriteOptions(ifMatch, ifAbsent, idempotencyKey, newMediaType, indexKeys);
   }
 
-  /** Omits the media type, which is as secret as the body. */
+  public WriteOptions withIndexKeys(List<String> newIndexKeys) {
+    return new WriteOptions(ifMatch, ifAbsent, idempotencyKey, mediaType, newIndexKeys);
+  }
+
+  /** Omits the media type and index keys, which are as secret as the body. */
   @Override
   public String toString() {
     return "WriteOptions[ifMatch=%s, ifAbsent=%s, idempotencyKey=%s]"

@@ -7,6 +7,8 @@ import com.vadelma.vault.client.WriteOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,13 +39,21 @@ final class PutCommand implements Callable<Integer> {
       description = "The Content-Type that fetches return (default: application/octet-stream).")
   private @Nullable String mediaType;
 
+  @Option(
+      names = "--index-key",
+      paramLabel = "KEY",
+      description =
+          "A key by which 'query' finds the record; up to 16. They replace its earlier keys.")
+  private List<String> indexKeys = new ArrayList<>();
+
   @Mixin private ConditionOptions condition = new ConditionOptions();
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Override
   public Integer call() throws IOException {
     RecordLimits.checkId(id);
-    WriteOptions options = condition.toWriteOptions(ifAbsent).withMediaType(mediaType);
+    WriteOptions options =
+        condition.toWriteOptions(ifAbsent).withMediaType(mediaType).withIndexKeys(indexKeys);
     try (VaultClient client = cluster.openClient();
         InputStream input = StandardStreams.openInput(file)) {
       byte[] body = input.readNBytes(RecordLimits.MAX_BODY_BYTES + 1);

@@ -30,6 +30,7 @@ public final class VadelmaCommand {
           ClusterCommand.class,
           PutCommand.class,
           GetCommand.class,
+          QueryCommand.class,
           DeleteCommand.class,
           ImportCommand.class,
           ExportCommand.class,

@@ -19,7 +19,10 @@ public final class MediaType {
 
   static final int LITERAL_CODE = 127;
 
-  /** Pages store the index as the code: append only, and raise the page format version. */
+  /**
+   * The index is the stored code: append only, raise the page format version, and stay below 126,
+   * which marks index keys.
+   */
   private static final List<String> CODED_TEXTS =
       List.of(
           "",

@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * associated data: record tag (12) | version (8) | length of the whole ciphertext (4)
- * plaintext:       media type code (7 bits), id length (9 bits) | id | literal | body
+ * plaintext:       [keys] | media type code (7 bits), id length (9 bits) | id | literal | body
+ * keys:            code 126 (7 bits), zero (9 bits) | {@link IndexKeys#toBytes}
  * literal:         length (2) | ASCII text; only if the code is 127
  * </pre>
  */
 public final class RecordCipher {
   private static final int ID_LENGTH_BITS = 9;
   private static final int MAX_ID_BYTES = (1 << ID_LENGTH_BITS) - 1;
+  private static final char KEYS_MARKER = 126 << ID_LENGTH_BITS;
   private static final int SALT_BYTES = 16;
   private static final int ASSOCIATED_BYTES = 24;
 
@@ -45,7 +47,7 @@ public final class RecordCipher {
   }
 
   /** An authentic record. */
-  public record Opened(byte[] id, byte[] body, MediaType mediaType) {}
+  public record Opened(byte[] id, byte[] body, MediaType mediaType, IndexKeys indexKeys) {}
 
   private final Mac saltMac;
   private final Mac keyMac;
@@ -61,8 +63,11 @@ public final class RecordCipher {
     keyMac = Ciphers.createHmac(KeyedHash.deriveKey(keyring, "record-key").getEncoded());
   }
 
-  public static int computeCiphertextBytes(byte[] id, byte[] body, MediaType mediaType) {
-    int plaintextBytes = Character.BYTES + id.length + mediaType.getEncodedSize() + body.length;
+  public static int computeCiphertextBytes(
+      byte[] id, byte[] body, MediaType mediaType, IndexKeys indexKeys) {
+    int keyBytes = indexKeys.isEmpty() ? 0 : Character.BYTES + indexKeys.toBytes().length;
+    int plaintextBytes =
+        keyBytes + Character.BYTES + id.length + mediaType.getEncodedSize() + body.length;
     return plaintextBytes + Math.ceilDiv(plaintextBytes, SEGMENT_BYTES) * Ciphers.GCM_TAG_BYTES;
   }
 
@@ -74,15 +79,16 @@ public final class RecordCipher {
       byte[] id,
       byte[] body,
       MediaType mediaType,
+      IndexKeys indexKeys,
       RandomGenerator random) {
-    byte[] ciphertext = new byte[computeCiphertextBytes(id, body, mediaType)];
+    byte[] ciphertext = new byte[computeCiphertextBytes(id, body, mediaType, indexKeys)];
     associatedData
         .clear()
         .putLong(tagHigh)
         .putInt(tagLow)
         .putLong(version)
         .putInt(ciphertext.length);
-    encodeHeader(id, mediaType, plaintext.clear());
+    encodeHeader(id, mediaType, indexKeys, plaintext.clear());
     ByteBuffer digest = computeSalt(body, random);
     var sealed = new Sealed(digest.getLong(), digest.getLong(), ciphertext);
     SecretKey key = deriveKey(sealed.saltHigh(), sealed.saltLow());
@@ -166,9 +172,13 @@ public final class RecordCipher {
     cipher.updateAAD(associatedData.array());
   }
 
-  private static void encodeHeader(byte[] id, MediaType mediaType, ByteBuffer output) {
+  private static void encodeHeader(
+      byte[] id, MediaType mediaType, IndexKeys indexKeys, ByteBuffer output) {
     if (id.length > MAX_ID_BYTES) {
       throw new IllegalArgumentException("id has " + id.length + " bytes, over " + MAX_ID_BYTES);
+    }
+    if (!indexKeys.isEmpty()) {
+      output.putChar(KEYS_MARKER).put(indexKeys.toBytes());
     }
     output.putChar((char) (mediaType.getCode() << ID_LENGTH_BITS | id.length)).put(id);
     if (mediaType.isLiteral()) {
@@ -180,6 +190,11 @@ public final class RecordCipher {
   /** Returns the record with an unfilled body, which is the rest of {@code plaintextBytes}. */
   private static Opened decodeHeader(ByteBuffer input, int plaintextBytes) {
     int codeAndIdLength = input.getChar();
+    IndexKeys indexKeys = IndexKeys.NONE;
+    if (codeAndIdLength == KEYS_MARKER) {
+      indexKeys = IndexKeys.readFrom(input);
+      codeAndIdLength = input.getChar();
+    }
     byte[] id = readBytes(input, codeAndIdLength & MAX_ID_BYTES);
     int code = codeAndIdLength >>> ID_LENGTH_BITS;
     MediaType mediaType =
@@ -187,7 +202,7 @@ public final class RecordCipher {
             ? MediaType.fromText(
                 new String(readBytes(input, input.getChar()), StandardCharsets.US_ASCII))
             : MediaType.fromCode(code);
-    return new Opened(id, new byte[plaintextBytes - input.position()], mediaType);
+    return new Opened(id, new byte[plaintextBytes - input.position()], mediaType, indexKeys);
   }
 
   private static byte[] readBytes(ByteBuffer input, int length) {

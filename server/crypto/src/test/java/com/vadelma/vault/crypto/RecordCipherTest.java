@@ -50,9 +50,9 @@ class RecordCipherTest {
     new Random(1).nextBytes(id);
     new Random(2).nextBytes(body);
     MediaType type = MediaType.fromText(typeText);
-    Sealed sealed = cipher.sealRecord(1, 2, 3, id, body, type, random);
+    Sealed sealed = cipher.sealRecord(1, 2, 3, id, body, type, IndexKeys.NONE, random);
     assertThat(sealed.ciphertext().length)
-        .isEqualTo(RecordCipher.computeCiphertextBytes(id, body, type));
+        .isEqualTo(RecordCipher.computeCiphertextBytes(id, body, type, IndexKeys.NONE));
 
     Opened opened =
         new RecordCipher(keyring.addGeneration(random).retireGenerationsBefore(2))
@@ -65,7 +65,7 @@ class RecordCipherTest {
 
   @Test
   void otherTagVersionSaltKeyOrBytesDoNotOpen() {
-    Sealed sealed = cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.NONE, random);
+    Sealed sealed = cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.NONE, IndexKeys.NONE, random);
     long high = sealed.saltHigh();
     long low = sealed.saltLow();
     byte[][] blocks = {sealed.ciphertext()};
@@ -88,7 +88,8 @@ class RecordCipherTest {
 
   @Test
   void exchangedOrDroppedSegmentsDoNotOpen() {
-    Sealed sealed = cipher.sealRecord(1, 2, 3, ID, new byte[60_000], MediaType.NONE, random);
+    Sealed sealed =
+        cipher.sealRecord(1, 2, 3, ID, new byte[60_000], MediaType.NONE, IndexKeys.NONE, random);
     int segmentBytes = (16 << 10) + 16;
     byte[] bytes = sealed.ciphertext();
     byte[] first = Arrays.copyOf(bytes, segmentBytes);
@@ -110,14 +111,17 @@ class RecordCipherTest {
     RandomGenerator constant = () -> 7;
     List<Sealed> versions =
         List.of(
-            cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.NONE, constant),
-            cipher.sealRecord(9, 2, 3, ID, BODY, MediaType.NONE, constant),
-            cipher.sealRecord(1, 9, 3, ID, BODY, MediaType.NONE, constant),
-            cipher.sealRecord(1, 2, 9, ID, BODY, MediaType.NONE, constant),
-            cipher.sealRecord(1, 2, 3, new byte[] {'a', 'c'}, BODY, MediaType.NONE, constant),
-            cipher.sealRecord(1, 2, 3, ID, new byte[] {1, 2, 4}, MediaType.NONE, constant),
-            cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.fromText("text/plain"), constant),
-            cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.NONE, random));
+            cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.NONE, IndexKeys.NONE, constant),
+            cipher.sealRecord(9, 2, 3, ID, BODY, MediaType.NONE, IndexKeys.NONE, constant),
+            cipher.sealRecord(1, 9, 3, ID, BODY, MediaType.NONE, IndexKeys.NONE, constant),
+            cipher.sealRecord(1, 2, 9, ID, BODY, MediaType.NONE, IndexKeys.NONE, constant),
+            cipher.sealRecord(
+                1, 2, 3, new byte[] {'a', 'c'}, BODY, MediaType.NONE, IndexKeys.NONE, constant),
+            cipher.sealRecord(
+                1, 2, 3, ID, new byte[] {1, 2, 4}, MediaType.NONE, IndexKeys.NONE, constant),
+            cipher.sealRecord(
+                1, 2, 3, ID, BODY, MediaType.fromText("text/plain"), IndexKeys.NONE, constant),
+            cipher.sealRecord(1, 2, 3, ID, BODY, MediaType.NONE, IndexKeys.NONE, random));
     assertThat(versions).extracting(Sealed::saltHigh).doesNotHaveDuplicates();
   }
 }

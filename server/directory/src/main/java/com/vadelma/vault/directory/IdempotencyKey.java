@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * Identifies a store or delete that is applied at most once.
  *
  * @param high with {@code low}, a 96-bit keyed hash of the caller, the record id and the header
- * @param fingerprint a keyed hash of the method, the precondition, the body and its media type
+ * @param fingerprint a keyed hash of the method, the precondition, the body, its media type and its
+ *     index keys
  */
 public record IdempotencyKey(long high, int low, long fingerprint) {
   /** How long the first result is kept, at least. */

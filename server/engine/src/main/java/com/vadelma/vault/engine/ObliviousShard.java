@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.directory.Ownership;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.codec.LogEntryCodec;
@@ -17,6 +18,7 @@ import com.vadelma.vault.engine.split.SplitRequest;
 import com.vadelma.vault.engine.split.SplitService;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.PostingListing;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.SplitEnvironment;
@@ -111,23 +113,46 @@ public final class ObliviousShard implements Shard {
   @Override
   public CompletableFuture<TagListing> listTags(int partition) {
     var tags = new CompletableFuture<TagListing>();
-    // Sends a fetch only to pass the barrier, after which applied state is known to be current.
-    // No handover moves hash 0, so only an inactive child refuses this tag as another shard's.
+    awaitCurrentState(
+        () -> {
+          Ownership ownership = directory.getOwnership();
+          var ownedTags = new ArrayList<>(directory.listTags(partition));
+          ownedTags.removeIf(ownership::isRelinquished);
+          tags.complete(new TagListing(ownedTags, ownership.listChildren()));
+        },
+        cause ->
+            tags.completeExceptionally(new IllegalStateException("the shard refused: " + cause)));
+    return tags;
+  }
+
+  @Override
+  public CompletableFuture<PostingListing> listPostings(PostingRequest request) {
+    var listing = new CompletableFuture<PostingListing>();
+    awaitCurrentState(
+        () ->
+            listing.complete(
+                new PostingListing(
+                    directory.listPostings(request),
+                    directory.getOwnership().listChildren(),
+                    null)),
+        cause -> listing.complete(PostingListing.ofRefusal(cause)));
+    return listing;
+  }
+
+  /** Runs {@code action} once applied state has all writes that were acknowledged before. */
+  private void awaitCurrentState(Runnable action, Consumer<Outcome.RefusalCause> onRefused) {
+    // Sends a fetch only to pass the barrier. No handover moves hash 0, so only an inactive child
+    // refuses this tag as another shard's.
     submit(
         new Operation.Fetch(new RecordTag(0, 0), Precondition.NONE, true),
         outcome -> {
-          if (outcome instanceof Outcome.Refused refused) {
-            tags.completeExceptionally(
-                new IllegalStateException("the shard refused: " + refused.cause()));
+          if (outcome instanceof Outcome.Refused(var cause)) {
+            onRefused.accept(cause);
           } else {
-            Ownership ownership = directory.getOwnership();
-            var ownedTags = new ArrayList<>(directory.listTags(partition));
-            ownedTags.removeIf(ownership::isRelinquished);
-            tags.complete(new TagListing(ownedTags, ownership.listChildren()));
+            action.run();
           }
         },
         environment.scheduler().nanoTime());
-    return tags;
   }
 
   @Override

@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings.PadFormat;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.shard.api.Operation;
@@ -45,9 +46,9 @@ final class RecordImportTest {
     var isApplied = new AtomicBoolean();
     importer.commitCommands(
         List.of(
-            new Command.ImportPlaceholder(computeTag(1), VERSION, 10),
-            new Command.ImportPlaceholder(computeTag(2), VERSION + 1, 10),
-            new Command.ImportPlaceholder(computeTag(3), VERSION + 2, 10)),
+            new Command.ImportPlaceholder(computeTag(1), VERSION, 10, IndexEntry.NONE),
+            new Command.ImportPlaceholder(computeTag(2), VERSION + 1, 10, IndexEntry.NONE),
+            new Command.ImportPlaceholder(computeTag(3), VERSION + 2, 10, IndexEntry.NONE)),
         () -> isApplied.set(true));
     fixture.runUntil(isApplied::get);
 

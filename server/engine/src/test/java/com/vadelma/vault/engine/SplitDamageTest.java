@@ -4,13 +4,17 @@ import static com.vadelma.vault.engine.ShardFixture.createFetch;
 import static com.vadelma.vault.engine.SplitFixture.createStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.directory.Handover;
+import com.vadelma.vault.directory.Posting;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.split.SplitRequest;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.shard.api.IndexHasher;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.time.Duration;
@@ -32,7 +36,15 @@ class SplitDamageTest {
 
   private void createDamagedParent(List<SplitFixture.Edge> edges) {
     fixture = new SplitFixture(edges);
-    fixture.storeRecords(RECORD_COUNT, _ -> 2000);
+    assertThat(
+            fixture.executeAll(
+                IntStream.range(0, RECORD_COUNT)
+                    .mapToObj(
+                        id ->
+                            createStore(id, 0, 2000)
+                                .withIndexKeys(IndexKeys.of(List.of("id=" + id))))
+                    .toList()))
+        .hasOnlyElementsOfType(Outcome.Stored.class);
     ShardDirectory directory = fixture.getDirectory(0);
     long endStep = directory.getStepCount() + 3L * directory.getEvictionPeriod();
     fixture.runUntil(() -> directory.getWindowStart() >= endStep);
@@ -93,6 +105,14 @@ class SplitDamageTest {
       Outcome outcome = fixture.execute(createFetch(id));
       if (placeholderIds.contains(id)) {
         assertThat(outcome).isEqualTo(UNREADABLE);
+        assertThat(fixture.getDirectory(3).findIndexEntry(ShardFixture.computeTag(id)).keyHashes())
+            .containsExactly(new IndexHasher(fixture.keyring).hashKey("id=" + id));
+        assertThat(
+                new SplitQueries(fixture)
+                    .fetchPage(
+                        "id=" + id, List.of(PostingRequest.ScopeRange.ALL), Posting.START, 10)
+                    .refusal)
+            .isEqualTo(RefusalCause.PAGE_UNREADABLE);
       } else {
         fixture.checkRecord(id, outcome);
       }

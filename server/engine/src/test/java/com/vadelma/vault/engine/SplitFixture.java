@@ -92,7 +92,7 @@ final class SplitFixture {
   IntToLongFunction requestDelayNanos = _ -> MESSAGE_NANOS;
 
   private final List<Edge> edges;
-  private final Keyring keyring = Keyring.generate(createRandom(-1));
+  final Keyring keyring = Keyring.generate(createRandom(-1));
   private boolean isSplitStarted;
 
   record Edge(int parent, Handover handover) {
@@ -315,7 +315,9 @@ final class SplitFixture {
     if (outcome instanceof Outcome.Stored stored && !stored.effect().repeated()) {
       var store = (Operation.Store) operation;
       expectedRecords.put(
-          id, new Outcome.Found(stored.version(), store.id(), store.body(), store.mediaType()));
+          id,
+          new Outcome.Found(
+              stored.version(), store.id(), store.body(), store.mediaType(), store.indexKeys()));
     } else if (outcome instanceof Outcome.Deleted deleted && !deleted.effect().repeated()) {
       expectedRecords.remove(id);
     }
@@ -384,9 +386,15 @@ final class SplitFixture {
   }
 
   private static String describeOutcome(Outcome outcome) {
-    return outcome instanceof Outcome.Found(long version, byte[] id, byte[] body, MediaType type)
-        ? "%d %s %d %s"
-            .formatted(version, new String(id, UTF_8), Arrays.hashCode(body), type.getText())
+    return outcome
+            instanceof Outcome.Found(long version, byte[] id, byte[] body, MediaType type, var keys)
+        ? "%d %s %d %s %s"
+            .formatted(
+                version,
+                new String(id, UTF_8),
+                Arrays.hashCode(body),
+                type.getText(),
+                keys.getKeys())
         : outcome.toString();
   }
 

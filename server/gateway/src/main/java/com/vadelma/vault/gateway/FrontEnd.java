@@ -32,6 +32,7 @@ import com.vadelma.vault.gateway.routing.JobLinks;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.PeerTls;
+import com.vadelma.vault.gateway.routing.PostingRouter;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.RoutingEnvironment;
 import com.vadelma.vault.gateway.routing.ShardTable;
@@ -102,6 +103,7 @@ final class FrontEnd {
         loop -> routers.put((EventLoop) loop, new Router((EventLoop) loop, routing)));
     jobLinks = new JobLinks(resources.addSocketLoop("job-links"), routing, config);
     splitTransport = new SplitTransport(shards, List.copyOf(routers.values()), callHandlers);
+    PostingRouter.addHandler(shards, callHandlers);
     documents.getShardMap().addListener(splitTransport::addHandlers);
     documents.getShardMap().addListener(_ -> shards.notifyListeners());
     var authenticator = resources.add(new Authenticator());

@@ -3,10 +3,13 @@ package com.vadelma.vault.gateway;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Posting;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.PostingListing;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.SplitStatus;
@@ -30,6 +33,7 @@ final class FakeShard implements Shard {
     private final Map<IdempotencyKey, FirstResult> firstResults = new HashMap<>();
     private long lastVersion;
     volatile long delayNanos;
+    volatile Outcome.RefusalCause listingRefusal;
     volatile List<Integer> unreachableProviders = List.of();
     volatile List<Integer> children = List.of();
     volatile int oldestKeyGeneration = 1;
@@ -54,6 +58,19 @@ final class FakeShard implements Shard {
       return records.keySet().stream()
           .filter(tag -> Math.floorMod(tag.high(), PARTITION_COUNT) == partition)
           .toList();
+    }
+
+    /** Lists each record that has any key, as if all hashes collided. */
+    synchronized PostingListing listPostings(PostingRequest request) {
+      List<Posting> postings =
+          records.entrySet().stream()
+              .filter(entry -> !entry.getValue().indexKeys().isEmpty())
+              .map(entry -> new Posting(0, entry.getKey()))
+              .filter(posting -> posting.compareTo(request.after()) > 0)
+              .sorted()
+              .limit(request.limit())
+              .toList();
+      return new PostingListing(postings, List.of(), listingRefusal);
     }
 
     synchronized Outcome applyOperation(Operation operation) {
@@ -99,7 +116,8 @@ final class FakeShard implements Shard {
     private Outcome storeRecord(Operation.Store store, boolean created) {
       records.put(
           store.tag(),
-          new Outcome.Found(++lastVersion, store.id(), store.body(), store.mediaType()));
+          new Outcome.Found(
+              ++lastVersion, store.id(), store.body(), store.mediaType(), store.indexKeys()));
       return new Outcome.Stored(lastVersion, created);
     }
   }
@@ -125,6 +143,14 @@ final class FakeShard implements Shard {
   @Override
   public CompletableFuture<TagListing> listTags(int partition) {
     return CompletableFuture.completedFuture(new TagListing(store.listTags(partition), List.of()));
+  }
+
+  @Override
+  public CompletableFuture<PostingListing> listPostings(PostingRequest request) {
+    return CompletableFuture.completedFuture(
+        leading
+            ? store.listPostings(request)
+            : PostingListing.ofRefusal(Outcome.RefusalCause.NOT_LEADER));
   }
 
   @Override

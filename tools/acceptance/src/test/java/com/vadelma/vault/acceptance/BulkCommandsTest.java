@@ -67,7 +67,9 @@ class BulkCommandsTest {
       client.put(
           "undo/" + name,
           text.getBytes(UTF_8),
-          WriteOptions.UNCONDITIONAL.withMediaType("text/" + text));
+          WriteOptions.UNCONDITIONAL
+              .withMediaType("text/" + text)
+              .withIndexKeys(List.of("undo=" + text)));
     }
   }
 
@@ -104,9 +106,8 @@ class BulkCommandsTest {
     String token = ClientConfig.readToken(issueCredential("stolen --rights=write,delete"));
     storeText(cluster.client, "edit", "edited-before");
     Instant from;
-    try (var stolen =
-        new VaultClient(
-            ClientConfig.readClusterFile(cluster.nodes.getClusterFile()).setToken(token))) {
+    ClientConfig config = ClientConfig.readClusterFile(cluster.nodes.getClusterFile());
+    try (var stolen = new VaultClient(config.setToken(token))) {
       storeText(stolen, "valid", "outside-range");
       from = Instant.now().plusMillis(1);
       assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> Instant.now().isAfter(from)))
@@ -164,8 +165,14 @@ class BulkCommandsTest {
                 "bad",
                 "outside-range",
                 "valid"));
+    checkRestoredIndexKeys();
     checkErasureAfterThePlanIsKept(backup, token);
     checkOpenSslDecrypts(backup);
+  }
+
+  private void checkRestoredIndexKeys() {
+    assertThat(cluster.client.query("undo=original"))
+        .containsOnlyKeys("undo/replaced", "undo/deleted", "undo/erased-meanwhile");
   }
 
   private void checkOpenSslDecrypts(Path backup) throws IOException {
@@ -333,7 +340,8 @@ class BulkCommandsTest {
   @Test
   void delayedStoreHasNoEffectAfterItsClientIsClosed() throws IOException {
     var record =
-        new RecordLine("overtaken", new byte[10_000], null, null, false, EntryCondition.NONE, null);
+        new RecordLine(
+            "overtaken", new byte[10_000], null, List.of(), null, false, EntryCondition.NONE, null);
     ClientConfig direct = ClientConfig.readClusterFile(cluster.nodes.getClusterFile());
     try (var proxy = new BufferingProxy(direct.getGatewayUrls().getFirst())) {
       var config = new ClientConfig(List.of(proxy.getUrl()), direct.getCaFile(), direct.getToken());

@@ -124,7 +124,10 @@ class OpenApiTest {
   }
 
   private void callRecordOperations() throws IOException {
-    ApiRequest store = ApiRequest.of("PUT", RECORD).withBody(new byte[10]);
+    ApiRequest store =
+        ApiRequest.of("PUT", RECORD)
+            .withBody(new byte[10])
+            .withHeader("Vadelma-Index-Keys", "\"openapi\"");
     assertResponse(201, store.withHeader("Idempotency-Key", "openapi"));
     assertResponse(422, store.withHeader("Idempotency-Key", "openapi").withBody(new byte[11]));
     String etag = assertResponse(200, store).getHeader("etag");
@@ -151,6 +154,11 @@ class OpenApiTest {
     assertResponse(
         200, batch.withBody(Json.toBytes(Map.of("ids", List.of("openapi", "openapi-absent")))));
     assertResponse(400, batch);
+    assertResponse(200, store);
+    ApiRequest query = ApiRequest.of("POST", "/v1/query");
+    assertResponse(200, query.withBody(Json.toBytes(Map.of("index_key", "openapi", "limit", 1))));
+    assertResponse(200, query.withBody(Json.toBytes(Map.of("index_key", "openapi"))));
+    assertResponse(400, query);
     assertResponse(204, ApiRequest.of("DELETE", RECORD));
   }
 

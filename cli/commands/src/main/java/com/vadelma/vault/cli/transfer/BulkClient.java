@@ -86,7 +86,9 @@ public final class BulkClient implements AutoCloseable {
             record.body().length,
             vault ->
                 vault.putAsync(
-                    record.id(), record.body(), options.withMediaType(record.mediaType())));
+                    record.id(),
+                    record.body(),
+                    options.withMediaType(record.mediaType()).withIndexKeys(record.indexKeys())));
   }
 
   public CompletableFuture<?> deleteRecord(String id, WriteOptions options) {

@@ -7,13 +7,16 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.vadelma.vault.cli.transfer.EntryCondition.Kind;
 import com.vadelma.vault.client.RecordLimits;
+import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.common.FhirResourceState;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mediaType {@code application/fhir+json} for a resource; an envelope's {@code media_type},
  *     or null
+ * @param indexKeys an envelope's {@code index_keys}; a resource has none
  * @param etag the version that an export read, or null
  * @param isDeletion whether this stands for the DELETE entry of a Bundle, and has only an id
  * @param resourceMeta that of a resource; null for an envelope, whose body is never interpreted
@@ -38,6 +42,7 @@ public record RecordLine(
     String id,
     byte[] body,
     @Nullable String mediaType,
+    List<String> indexKeys,
     @Nullable String etag,
     boolean isDeletion,
     EntryCondition condition,
@@ -50,6 +55,7 @@ public record RecordLine(
   private static final String ID_KEY = "id";
   private static final String BODY_KEY = "body_base64";
   private static final String MEDIA_TYPE_KEY = "media_type";
+  private static final String INDEX_KEYS_KEY = "index_keys";
   private static final String ETAG_KEY = "etag";
   private static final String RESOURCE_MEDIA_TYPE = "application/fhir+json";
   private static final Set<String> KEYS = Set.of(TYPE_KEY, ID_KEY, BODY_KEY, INCOMPLETE_EXPORT_KEY);
@@ -60,13 +66,14 @@ public record RecordLine(
       Pattern.compile("(?:^|/)(?:Organization|Location|Practitioner|PractitionerRole)/[^/]+$");
 
   /** The top-level values of a line. */
-  private record Values(Map<String, String> textByKey, ResourceMeta meta) {}
+  private record Values(Map<String, String> textByKey, ResourceMeta meta, List<String> indexKeys) {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Envelope(
       @JsonRawValue String id,
       @Nullable String etag,
       @Nullable String mediaType,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> indexKeys,
       byte[] bodyBase64) {}
 
   static RecordLine parseLine(byte[] line) throws BadLineException {
@@ -79,13 +86,15 @@ public record RecordLine(
       return ofResource(parsed, line);
     }
     // Takes a pass of its own, since a resource may use these keys freely.
-    values.putAll(readValues(line, Set.of(MEDIA_TYPE_KEY, ETAG_KEY)).textByKey);
+    Values envelope = readValues(line, Set.of(MEDIA_TYPE_KEY, ETAG_KEY, INDEX_KEYS_KEY));
+    values.putAll(envelope.textByKey);
     // Surrounding white space is not part of an HTTP field value (RFC 9110, section 5.5).
     values.computeIfPresent(MEDIA_TYPE_KEY, (_, mediaType) -> StringUtils.strip(mediaType, " \t"));
     return new RecordLine(
             requireValue(values, ID_KEY),
             decodeBase64(values.getOrDefault(BODY_KEY, "")),
             values.get(MEDIA_TYPE_KEY),
+            envelope.indexKeys,
             values.get(ETAG_KEY),
             false,
             EntryCondition.NONE,
@@ -103,13 +112,20 @@ public record RecordLine(
   private static RecordLine ofResource(Values values, byte[] body) throws BadLineException {
     String id = requireType(values.textByKey) + "/" + requireValue(values.textByKey, ID_KEY);
     return new RecordLine(
-            id, body, RESOURCE_MEDIA_TYPE, null, false, EntryCondition.NONE, values.meta)
+            id, body, RESOURCE_MEDIA_TYPE, List.of(), null, false, EntryCondition.NONE, values.meta)
         .checkLimits();
+  }
+
+  /** Returns the envelope of a fetched record, without a line ending. */
+  public static byte[] formatRecord(String id, StoredRecord record) {
+    return Json.toBytes(
+        new Envelope(
+            Json.toText(id), record.etag(), record.mediaType(), record.indexKeys(), record.body()));
   }
 
   static RecordLine ofDeletion(String id) throws BadLineException {
     return new RecordLine(
-            id, new byte[0], null, null, true, EntryCondition.NONE, ResourceMeta.ABSENT)
+            id, new byte[0], null, List.of(), null, true, EntryCondition.NONE, ResourceMeta.ABSENT)
         .checkLimits();
   }
 
@@ -136,7 +152,7 @@ public record RecordLine(
             "the resource's 'meta' marks it as deleted, but it has content or is to be created;"
                 + " replace it with a DELETE entry, or remove the mark");
       }
-      return new RecordLine(id, new byte[0], null, etag, true, condition, resourceMeta);
+      return new RecordLine(id, new byte[0], null, List.of(), etag, true, condition, resourceMeta);
     }
     if (condition.options().ifMatch() != null) {
       throw new BadLineException(
@@ -171,18 +187,21 @@ public record RecordLine(
   RecordLine withIdPrefix(String prefix) throws BadLineException {
     return hasIdPrefix(prefix)
         ? this
-        : new RecordLine(prefix + id, body, mediaType, etag, isDeletion, condition, resourceMeta)
+        : new RecordLine(
+                prefix + id, body, mediaType, indexKeys, etag, isDeletion, condition, resourceMeta)
             .checkLimits();
   }
 
   RecordLine withCondition(EntryCondition newCondition) {
-    return new RecordLine(id, body, mediaType, etag, isDeletion, newCondition, resourceMeta);
+    return new RecordLine(
+        id, body, mediaType, indexKeys, etag, isDeletion, newCondition, resourceMeta);
   }
 
   private RecordLine checkLimits() throws BadLineException {
     try {
       RecordLimits.checkId(id);
       RecordLimits.checkBody(body);
+      RecordLimits.checkIndexKeys(indexKeys);
       if (mediaType != null) {
         RecordLimits.checkMediaType(mediaType);
       }
@@ -218,7 +237,7 @@ public record RecordLine(
 
   /**
    * Returns a line, without a line ending, that is read back with this id and body, and with its
-   * media type if it has one.
+   * media type and index keys if it has any.
    */
   byte[] formatLine() {
     return isResource() ? body : formatEnvelope();
@@ -226,7 +245,7 @@ public record RecordLine(
 
   /** Returns a line, without a line ending, that holds any record and its ETag. */
   byte[] formatEnvelope() {
-    return Json.toBytes(new Envelope(Json.toText(id), etag, mediaType, body));
+    return Json.toBytes(new Envelope(Json.toText(id), etag, mediaType, indexKeys, body));
   }
 
   @Override
@@ -245,7 +264,9 @@ public record RecordLine(
 
   private boolean isResource() {
     // An import would store the entries of a Bundle instead of the Bundle.
-    if (hasBundleId() || (mediaType != null && !mediaType.equals(RESOURCE_MEDIA_TYPE))) {
+    if (hasBundleId()
+        || !indexKeys.isEmpty()
+        || (mediaType != null && !mediaType.equals(RESOURCE_MEDIA_TYPE))) {
       return false;
     }
     for (byte value : body) {
@@ -271,6 +292,7 @@ public record RecordLine(
   private static Values readValues(byte[] line, Set<String> keys) throws BadLineException {
     var values = new HashMap<String, String>();
     ResourceMeta meta = ResourceMeta.ABSENT;
+    var indexKeys = new ArrayList<String>();
     boolean hasContent = false;
     try (JsonParser parser = JsonSlice.createFactory().createParser(line)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
@@ -284,6 +306,8 @@ public record RecordLine(
         } else if (!keys.contains(key)) {
           hasContent = true;
           parser.skipChildren();
+        } else if (key.equals(INDEX_KEYS_KEY)) {
+          readIndexKeys(parser, indexKeys);
         } else if (token != JsonToken.VALUE_STRING || values.put(key, parser.getText()) != null) {
           throw new BadLineException("the key '" + key + "' must occur once, with a string value");
         }
@@ -296,7 +320,22 @@ public record RecordLine(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Values(values, hasContent ? meta : meta.withoutContent());
+    return new Values(values, hasContent ? meta : meta.withoutContent(), indexKeys);
+  }
+
+  private static void readIndexKeys(JsonParser parser, List<String> indexKeys)
+      throws IOException, BadLineException {
+    boolean isArray = parser.currentToken() == JsonToken.START_ARRAY && indexKeys.isEmpty();
+    while (isArray
+        && parser.nextToken() == JsonToken.VALUE_STRING
+        && indexKeys.size() < RecordLimits.MAX_INDEX_KEY_COUNT) {
+      indexKeys.add(parser.getText());
+    }
+    if (!isArray || parser.currentToken() != JsonToken.END_ARRAY) {
+      throw new BadLineException(
+          "the key '%s' must occur once, with an array of at most %d strings"
+              .formatted(INDEX_KEYS_KEY, RecordLimits.MAX_INDEX_KEY_COUNT));
+    }
   }
 
   private static String requireValue(Map<String, String> values, String key)

@@ -47,7 +47,9 @@ final class ReplacementDelay {
     }
     long idHash = computeHash(record.id().getBytes(UTF_8), 0);
     long contentHash =
-        computeHash(record.body(), Objects.hash(record.mediaType(), record.isDeletion()));
+        computeHash(
+            record.body(),
+            Objects.hash(record.mediaType(), record.indexKeys(), record.isDeletion()));
     if (contentHashByIdHash.getOrDefault(idHash, contentHash) != contentHash) {
       awaitExpiry(longLifetimeByIdHash.getOrDefault(idHash, minLifetime));
     } else if (contentHashByIdHash.size() >= MAX_ID_COUNT) {

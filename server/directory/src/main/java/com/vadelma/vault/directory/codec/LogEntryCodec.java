@@ -128,6 +128,7 @@ public final class LogEntryCodec {
                   + DamageCodec.computeMaxBytes(finish.damage());
           case Command.SetDamage damage -> Integer.BYTES * damage.ranks().length;
           case Command.StartRepair repair -> Long.BYTES * repair.arrayCounters().length;
+          case Command.ImportPlaceholder _ -> WriteCodec.INDEX_ENTRY_BYTES;
           case Command.Create _,
               Command.CloseLog _,
               Command.AbortUpload _,
@@ -273,6 +274,7 @@ public final class LogEntryCodec {
         output.writeTag(placeholder.tag());
         output.writeVersion(placeholder.version());
         output.writeFixedInt(placeholder.bodyBytes());
+        WriteCodec.writeIndexEntry(output, placeholder.indexEntry());
       }
     }
   }
@@ -327,7 +329,11 @@ public final class LogEntryCodec {
               new SavedResult(
                   input.readKey(), Result.Status.values()[input.readByte()], input.readVersion()));
       case IMPORT_PLACEHOLDER ->
-          new Command.ImportPlaceholder(input.readTag(), input.readVersion(), input.readFixedInt());
+          new Command.ImportPlaceholder(
+              input.readTag(),
+              input.readVersion(),
+              input.readFixedInt(),
+              WriteCodec.readIndexEntry(input));
       default ->
           throw new IllegalArgumentException(
               "command type " + type + " is unknown; upgrade this gateway");

@@ -1,9 +1,11 @@
 package com.vadelma.vault.directory.codec;
 
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.LoggedWrite;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  * gap:        flags (1) | bytes (4)
  * part:       flags (1) | version (8) | offset (4) | bytes (4)
  * store:      flags (1) | tag (12) | version (8) | salt (16) | body bytes (4)
- *             | [uploaded bytes (4)] | bytes (4) | conditions
+ *             | [uploaded bytes (4)] | bytes (4) | conditions | [index entry]
  * delete:     flags (1) | tag (12) | conditions
  * conditions: [If-Match versions] | [If-None-Match versions] | [idempotency key (20)]
+ * index entry: scope (4) | 16 key hashes (8 each), padded with zeros
  * </pre>
  */
 final class WriteCodec {
   /** A bound on a write or delete without the versions of its precondition. */
   private static final int MAX_FIXED_BYTES = 84;
+
+  static final int INDEX_ENTRY_BYTES = Integer.BYTES + IndexEntry.MAX_KEY_COUNT * Long.BYTES;
 
   private static final int HAS_IF_MATCH = 1;
   private static final int HAS_IF_NONE_MATCH = 2;
@@ -29,7 +34,8 @@ final class WriteCodec {
   private static final int HAS_UPLOAD = 8;
   private static final int IS_UPLOAD_PART = 16;
   private static final int IS_GAP = 32;
-  private static final int RESERVED_FLAGS = 64 | 128;
+  private static final int HAS_INDEX_ENTRY = 64;
+  private static final int RESERVED_FLAGS = 128;
 
   private WriteCodec() {}
 
@@ -40,6 +46,7 @@ final class WriteCodec {
   static int computeMaxBytes(LoggedWrite write) {
     return write instanceof LoggedWrite.Store store
         ? computeMaxBytes(store.precondition())
+            + (store.indexEntry().isEmpty() ? 0 : INDEX_ENTRY_BYTES)
         : MAX_FIXED_BYTES;
   }
 
@@ -57,8 +64,11 @@ final class WriteCodec {
       }
       case LoggedWrite.Store store -> {
         boolean hasUpload = store.uploadedBytes() != 0;
+        boolean hasIndexEntry = !store.indexEntry().isEmpty();
         output.writeByte(
-            computeFlags(store.precondition(), store.key()) | (hasUpload ? HAS_UPLOAD : 0));
+            computeFlags(store.precondition(), store.key())
+                | (hasUpload ? HAS_UPLOAD : 0)
+                | (hasIndexEntry ? HAS_INDEX_ENTRY : 0));
         output.writeTag(store.tag());
         output.writeVersion(store.version());
         output.writeFixedLong(store.saltHigh());
@@ -69,6 +79,9 @@ final class WriteCodec {
         }
         output.writeFixedInt(store.byteCount());
         writeConditions(output, store.precondition(), store.key());
+        if (hasIndexEntry) {
+          writeIndexEntry(output, store.indexEntry());
+        }
       }
     }
   }
@@ -91,7 +104,22 @@ final class WriteCodec {
         (flags & HAS_UPLOAD) != 0 ? input.readFixedInt() : 0,
         input.readFixedInt(),
         readPrecondition(input, flags),
-        readKey(input, flags));
+        readKey(input, flags),
+        (flags & HAS_INDEX_ENTRY) != 0 ? readIndexEntry(input) : IndexEntry.NONE);
+  }
+
+  static void writeIndexEntry(FieldWriter output, IndexEntry entry) {
+    output.writeFixedInt(entry.scope());
+    for (long keyHash : entry.padHashes()) {
+      output.writeFixedLong(keyHash);
+    }
+  }
+
+  static IndexEntry readIndexEntry(FieldReader input) {
+    int scope = input.readFixedInt();
+    long[] paddedHashes = new long[IndexEntry.MAX_KEY_COUNT];
+    Arrays.setAll(paddedHashes, _ -> input.readFixedLong());
+    return IndexEntry.fromPaddedHashes(scope, paddedHashes);
   }
 
   static void writeDelete(FieldWriter output, Command.Delete delete) {

@@ -2,6 +2,7 @@ package com.vadelma.vault.directory.commands;
 
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.damage.JobDamage;
@@ -164,5 +165,6 @@ public sealed interface Command {
   record ImportResult(SavedResult result) implements SplitCommand {}
 
   /** Gives a child a record whose body its parent cannot read. */
-  record ImportPlaceholder(RecordTag tag, long version, int bodyBytes) implements SplitCommand {}
+  record ImportPlaceholder(RecordTag tag, long version, int bodyBytes, IndexEntry indexEntry)
+      implements SplitCommand {}
 }

@@ -1,6 +1,7 @@
 package com.vadelma.vault.directory.commands;
 
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public sealed interface LoggedWrite {
       int uploadedBytes,
       int byteCount,
       Precondition precondition,
-      @Nullable IdempotencyKey key)
+      @Nullable IdempotencyKey key,
+      IndexEntry indexEntry)
       implements LoggedWrite {}
 }

@@ -1,5 +1,8 @@
 package com.vadelma.vault.directory.records;
 
+import com.vadelma.vault.directory.IndexEntry;
+import com.vadelma.vault.directory.Posting;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Snapshot;
@@ -26,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * upload: version (8) | owner (8) | first block (4) | last block (4) | bytes (4)
  * </pre>
  *
- * <p>The flags and the owner are reserved, and zero. They are for records that have a row in
- * another table, and for uploads that belong to a transaction instead of the epoch.
+ * <p>The lowest flag marks a record with a row in the {@link IndexTable}. The other flags and the
+ * owner, which is for uploads that belong to a transaction instead of the epoch, are zero.
  */
 public final class RecordTable {
   /** The number of partitions that {@link #listTags} divides the records into. */
@@ -40,10 +43,13 @@ public final class RecordTable {
   private static final int SALT_LOW = 4;
   private static final int CHAIN = 5;
   private static final int ROW_LONGS = 6;
+  private static final long HAS_INDEX_ENTRY = MAX_CIPHERTEXT_BYTES + 1L;
   private static final long EPOCH_OWNER = 0;
+  private static final byte INDEX_SECTION = 1;
 
   private final BlockTable blocks;
   private final CompactTable rows = new CompactTable(ROW_LONGS);
+  private final IndexTable index = new IndexTable();
 
   /** By version. The leader's queue limit bounds them. */
   private final TreeMap<Long, BlockChain> uploads = new TreeMap<>();
@@ -69,7 +75,25 @@ public final class RecordTable {
         ciphertextBytes,
         row[SALT_HIGH],
         row[SALT_LOW],
-        blocks.listChain(firstBlock, BlockChain.countBlocks(ciphertextBytes)));
+        blocks.listChain(firstBlock, BlockChain.countBlocks(ciphertextBytes)),
+        (row[CHAIN] & HAS_INDEX_ENTRY) != 0);
+  }
+
+  public IndexEntry findIndexEntry(RecordTag tag) {
+    return index.findEntry(tag);
+  }
+
+  private IndexEntry findIndexEntry(RecordTag tag, @Nullable RecordEntry entry) {
+    return entry != null && entry.hasIndexEntry() ? index.findEntry(tag) : IndexEntry.NONE;
+  }
+
+  public List<Posting> listPostings(PostingRequest request) {
+    return index.listPostings(request);
+  }
+
+  /** Returns the approximate length of the index entries in a snapshot. */
+  public long getIndexBytes() {
+    return index.getRowBytes();
   }
 
   /** Returns the current version, or {@link Precondition#ABSENT}. */
@@ -124,7 +148,9 @@ public final class RecordTable {
       int newBodyBytes,
       long saltHigh,
       long saltLow,
-      BlockChain chain) {
+      BlockChain chain,
+      IndexEntry indexEntry) {
+    index.replaceEntry(tag, findIndexEntry(tag, previous), indexEntry);
     if (previous != null) {
       countRecord(previous.bodyBytes(), previous.ciphertextBytes(), -1);
     }
@@ -134,12 +160,15 @@ public final class RecordTable {
         version,
         saltHigh,
         saltLow,
-        (long) chain.firstBlock() << Integer.SIZE | chain.byteCount());
+        (long) chain.firstBlock() << Integer.SIZE
+            | (indexEntry.isEmpty() ? 0 : HAS_INDEX_ENTRY)
+            | chain.byteCount());
     countRecord(newBodyBytes, chain.byteCount(), 1);
   }
 
   /** Removes the record whose entry is {@code previous}. The caller frees its blocks. */
   public void removeRecord(RecordTag tag, RecordEntry previous) {
+    index.replaceEntry(tag, findIndexEntry(tag, previous), IndexEntry.NONE);
     rows.removeRow(tag.high(), tag.low());
     countRecord(previous.bodyBytes(), previous.ciphertextBytes(), -1);
   }
@@ -186,6 +215,28 @@ public final class RecordTable {
         output.writeInt(upload.getValue().byteCount());
       }
     };
+  }
+
+  /** Returns the end of a checkpoint: {@code count (4) | [type (1) | section]...}. */
+  public Snapshot createSectionsSnapshot() {
+    if (index.getRowBytes() == 0) {
+      return output -> output.writeInt(0);
+    }
+    Snapshot frozenIndex = index.createSnapshot();
+    return output -> {
+      output.writeInt(1);
+      output.writeByte(INDEX_SECTION);
+      frozenIndex.writeTo(output);
+    };
+  }
+
+  public void readSections(DataInputStream input) throws IOException {
+    int count = input.readInt();
+    if (count == 1 && input.read() == INDEX_SECTION) {
+      index.readSnapshot(input);
+    } else if (count != 0) {
+      throw new IOException("the checkpoint has unknown sections; upgrade this gateway");
+    }
   }
 
   public void readSnapshot(DataInputStream input) throws IOException {

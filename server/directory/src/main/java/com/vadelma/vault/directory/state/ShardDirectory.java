@@ -2,13 +2,15 @@ package com.vadelma.vault.directory.state;
 
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Ownership;
+import com.vadelma.vault.directory.Posting;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.directory.TableSlice;
 import com.vadelma.vault.directory.blocks.Addresses;
-import com.vadelma.vault.directory.blocks.BlockTable;
 import com.vadelma.vault.directory.blocks.LoggedBlockVisitor;
 import com.vadelma.vault.directory.blocks.TakenRound;
 import com.vadelma.vault.directory.commands.Command;
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * snapshot: format version (1) | epoch (8) | next sequence (8) | clock (8) | ownership
  *           | has tables (1) | tables, or the next extent counter (8)
- *           | count of further sections (4), which is zero
+ *           | the sections of {@link RecordTable#createSectionsSnapshot}
  * </pre>
  */
 public final class ShardDirectory {
@@ -89,9 +91,7 @@ public final class ShardDirectory {
     } else {
       directory.skipExtentCountersBelow(input.readLong());
     }
-    if (input.readInt() != 0) {
-      throw new IOException("the checkpoint has unknown sections; upgrade this gateway");
-    }
+    directory.tables.records.readSections(input);
     return directory;
   }
 
@@ -101,6 +101,7 @@ public final class ShardDirectory {
     long nextCounter = getNextExtentCounter();
     Snapshot frozenOwnership = ownership.createSnapshot();
     Snapshot frozenTables = hasFormat ? tables.createSnapshot() : null;
+    Snapshot frozenSections = tables.records.createSectionsSnapshot();
     return output -> {
       output.writeByte(FORMAT_VERSION);
       for (long value : header) {
@@ -113,14 +114,15 @@ public final class ShardDirectory {
       } else {
         output.writeLong(nextCounter);
       }
-      output.writeInt(0);
+      frozenSections.writeTo(output);
     };
   }
 
   /** Returns the approximate length of a snapshot. */
   public long estimateSnapshotBytes() {
     return SNAPSHOT_BYTES_PER_ROW * (getRecordCount() + getSavedResultCount())
-        + (long) SNAPSHOT_BYTES_PER_BLOCK * getPublicBlockCount();
+        + (long) SNAPSHOT_BYTES_PER_BLOCK * getPublicBlockCount()
+        + tables.records.getIndexBytes();
   }
 
   public void setListener(DirectoryListener listener) {
@@ -238,15 +240,7 @@ public final class ShardDirectory {
   }
 
   private boolean applyCreate(Command.Create create) {
-    boolean isValid =
-        Addresses.isProvider(create.closingProvider())
-            && (create.padBytes() == StoredArray.SHARE_BYTES
-                || create.padBytes() == StoredArray.SEED_BYTES)
-            && create.dummyRatio() >= Command.Create.MIN_DUMMY_RATIO
-            && create.dummyRatio() <= Command.Create.MAX_DUMMY_RATIO
-            && create.reservedBlockCount() >= 0
-            && create.reservedBlockCount() <= BlockTable.MAX_BLOCK_COUNT;
-    if (hasFormat || !isValid) {
+    if (hasFormat || !Tables.isValidCreation(create)) {
       return false;
     }
     Tables previous = tables;
@@ -259,9 +253,7 @@ public final class ShardDirectory {
   }
 
   private CommandResult applyOpenLog(Command.OpenLog open) {
-    if (!Addresses.isProvider(open.closingProvider())
-        || open.layouts().size() != Addresses.PROVIDER_COUNT
-        || !LogExtent.isValidCellCount(open.cellCount())) {
+    if (!Tables.isValidLogExtent(open)) {
       return CommandResult.REJECTED;
     }
     ExtentName name = tables.names.createName(epoch, open.keyGeneration(), clockMillis);
@@ -318,6 +310,14 @@ public final class ShardDirectory {
   /** Returns the tags of one of {@link RecordTable#PARTITION_COUNT} parts, in no fixed order. */
   public List<RecordTag> listTags(int partition) {
     return tables.records.listTags(partition);
+  }
+
+  public IndexEntry findIndexEntry(RecordTag tag) {
+    return tables.records.findIndexEntry(tag);
+  }
+
+  public List<Posting> listPostings(PostingRequest request) {
+    return tables.records.listPostings(request);
   }
 
   /** Returns the version of each record of {@code slice}. */

@@ -11,6 +11,7 @@ import com.vadelma.vault.directory.damage.DamageTable;
 import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.extents.ExtentName;
 import com.vadelma.vault.directory.extents.ExtentRegistry;
+import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.RetainedLog;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.records.IdempotencyTable;
@@ -73,6 +74,22 @@ final class Tables {
     names.releaseName(name);
     releaseListener.accept(name.counter());
     damage.removeExtent(name.counter());
+  }
+
+  static boolean isValidCreation(Command.Create create) {
+    return Addresses.isProvider(create.closingProvider())
+        && (create.padBytes() == StoredArray.SHARE_BYTES
+            || create.padBytes() == StoredArray.SEED_BYTES)
+        && create.dummyRatio() >= Command.Create.MIN_DUMMY_RATIO
+        && create.dummyRatio() <= Command.Create.MAX_DUMMY_RATIO
+        && create.reservedBlockCount() >= 0
+        && create.reservedBlockCount() <= BlockTable.MAX_BLOCK_COUNT;
+  }
+
+  static boolean isValidLogExtent(Command.OpenLog open) {
+    return Addresses.isProvider(open.closingProvider())
+        && open.layouts().size() == Addresses.PROVIDER_COUNT
+        && LogExtent.isValidCellCount(open.cellCount());
   }
 
   SlotId getSlotId(int address) {

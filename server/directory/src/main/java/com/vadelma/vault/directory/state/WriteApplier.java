@@ -97,7 +97,8 @@ final class WriteApplier {
         store.bodyBytes(),
         store.saltHigh(),
         store.saltLow(),
-        logBlocks(upload, store.byteCount(), writeIndex, batchOffset, isDeferred));
+        logBlocks(upload, store.byteCount(), writeIndex, batchOffset, isDeferred),
+        store.indexEntry());
     return result;
   }
 
@@ -127,7 +128,8 @@ final class WriteApplier {
         placeholder.bodyBytes(),
         /* saltHigh= */ 0,
         /* saltLow= */ 0,
-        BlockChain.EMPTY);
+        BlockChain.EMPTY,
+        placeholder.indexEntry());
     return true;
   }
 

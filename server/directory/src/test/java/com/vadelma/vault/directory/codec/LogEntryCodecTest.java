@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.HashClass;
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,8 +54,10 @@ class LogEntryCodecTest {
         List.of(
             new LoggedWrite.Gap(17),
             new LoggedWrite.UploadPart(Long.MAX_VALUE, 1008, 2016),
-            new LoggedWrite.Store(TAG, -2, 3, 4, 5, 6, 7, CONDITIONS, KEY),
-            new LoggedWrite.Store(TAG, 8, 9, 10, 11, 0, 12, Precondition.NONE, null));
+            new LoggedWrite.Store(
+                TAG, -2, 3, 4, 5, 6, 7, CONDITIONS, KEY, new IndexEntry(13, new long[] {-1, 14})),
+            new LoggedWrite.Store(
+                TAG, 8, 9, 10, 11, 0, 12, Precondition.NONE, null, IndexEntry.NONE));
     return List.of(
         new Command.Create(3, 32, 1.5, 1 << 26),
         new Command.OpenLog(1, 2, List.of(LAYOUT, LAYOUT, LAYOUT, LAYOUT), LogExtent.CELL_COUNT),
@@ -79,11 +83,28 @@ class LogEntryCodecTest {
         new Command.CoverBackup(),
         new Command.ActivateShard(),
         new Command.ImportResult(new SavedResult(KEY, Result.Status.REPLACED, Long.MAX_VALUE)),
-        new Command.ImportPlaceholder(TAG, 5, 1 << 24));
+        new Command.ImportPlaceholder(TAG, 5, 1 << 24, new IndexEntry(6, new long[] {7})));
   }
 
   private static byte[] encodeCommands(Command... commands) {
     return LogEntryCodec.encodeLogEntry(new LogEntry(3, -4, 5, 6, List.of(commands)));
+  }
+
+  @Test
+  void sizeOfAStoreDoesNotShowItsKeyCount() {
+    assertThat(
+            IntStream.rangeClosed(1, IndexEntry.MAX_KEY_COUNT)
+                .mapToObj(
+                    count -> new IndexEntry(count, LongStream.rangeClosed(1, count).toArray()))
+                .map(
+                    entry ->
+                        new LoggedWrite.Store(
+                            TAG, 1, 2, 3, 4, 0, 5, Precondition.NONE, null, entry))
+                .map(
+                    store ->
+                        encodeCommands(new Command.AppendLog(NAME, 0, 8, List.of(store))).length)
+                .distinct())
+        .hasSize(1);
   }
 
   @Test

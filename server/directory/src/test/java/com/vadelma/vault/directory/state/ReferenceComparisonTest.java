@@ -3,6 +3,7 @@ package com.vadelma.vault.directory.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.directory.blocks.ArrayTable;
 import com.vadelma.vault.directory.commands.Command;
@@ -208,7 +209,7 @@ class ReferenceComparisonTest {
     var chain = new BlockChain(entry.blocks()[1], entry.blocks()[2], 1992);
     long version = entry.version();
     tables.records.putRecord(
-        ShardDriver.getTag(0), entry, version, 1500, ~version, -version, chain);
+        ShardDriver.getTag(0), entry, version, 1500, ~version, -version, chain, IndexEntry.NONE);
     assertThatThrownBy(() -> reference.checkRecords(driver.directory))
         .hasMessageContaining("the blocks of a record");
 

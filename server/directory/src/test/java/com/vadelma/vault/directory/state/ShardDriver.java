@@ -3,6 +3,7 @@ package com.vadelma.vault.directory.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
@@ -156,7 +157,16 @@ final class ShardDriver {
       @Nullable IdempotencyKey key) {
     int bodyBytes = (uploadedBytes + byteCount) / 2;
     return new LoggedWrite.Store(
-        tag, version, ~version, -version, bodyBytes, uploadedBytes, byteCount, precondition, key);
+        tag,
+        version,
+        ~version,
+        -version,
+        bodyBytes,
+        uploadedBytes,
+        byteCount,
+        precondition,
+        key,
+        IndexEntry.NONE);
   }
 
   /** Stores a record of any size, with an upload if it needs one. */

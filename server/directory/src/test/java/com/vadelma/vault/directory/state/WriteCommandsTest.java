@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.HashClass;
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
@@ -263,7 +264,7 @@ class WriteCommandsTest {
     driver.storeRecord(TAG, 3000);
     assertThat(directory.sharesRecordVersion(restartedParent)).isFalse();
     restartedParent.listSavedResults(everything).forEach(driver::applyCommand);
-    driver.applyCommand(new Command.ImportPlaceholder(TAG, 30, 50));
+    driver.applyCommand(new Command.ImportPlaceholder(TAG, 30, 50, IndexEntry.NONE));
     driver.applyCommand(new Command.ActivateShard());
     ShardDirectory child = ShardDriver.loadSnapshot(directory.createSnapshot());
     assertThat(child.getOwnership().isActivated()).isTrue();

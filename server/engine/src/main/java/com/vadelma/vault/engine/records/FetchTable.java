@@ -289,7 +289,8 @@ final class FetchTable {
       }
       return new Outcome.Refused(RefusalCause.PAGE_UNREADABLE);
     }
-    return new Outcome.Found(entry.version(), opened.id(), opened.body(), opened.mediaType());
+    return new Outcome.Found(
+        entry.version(), opened.id(), opened.body(), opened.mediaType(), opened.indexKeys());
   }
 
   private void setOutcome(PendingOperation pending, Outcome outcome) {

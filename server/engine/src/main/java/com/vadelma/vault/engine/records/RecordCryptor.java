@@ -3,9 +3,11 @@ package com.vadelma.vault.engine.records;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.KeystreamRandom;
 import com.vadelma.vault.crypto.RecordCipher;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.records.RecordEntry;
 import com.vadelma.vault.engine.core.LeaderContext;
+import com.vadelma.vault.shard.api.IndexHasher;
 import com.vadelma.vault.shard.api.Operation;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
@@ -26,6 +28,7 @@ final class RecordCryptor {
   private final SecureRandom secureRandom;
   private final Keyring indexKeyring;
   private final RecordCipher cipher;
+  private final IndexHasher indexHasher;
 
   RecordCryptor(LeaderContext context, Executor backgroundExecutor, SecureRandom secureRandom) {
     this.context = context;
@@ -33,6 +36,11 @@ final class RecordCryptor {
     this.secureRandom = secureRandom;
     indexKeyring = context.getKeyring().retainIndexSecretOnly();
     cipher = new RecordCipher(indexKeyring);
+    indexHasher = new IndexHasher(indexKeyring);
+  }
+
+  IndexEntry computeIndexEntry(Operation.Store store) {
+    return indexHasher.computeEntry(store.id(), store.indexKeys());
   }
 
   void sealRecord(Operation.Store store, long version, Consumer<RecordCipher.Sealed> callback) {
@@ -52,7 +60,14 @@ final class RecordCryptor {
       RecordCipher cipher, Operation.Store store, long version, RandomGenerator random) {
     RecordTag tag = store.tag();
     return cipher.sealRecord(
-        tag.high(), tag.low(), version, store.id(), store.body(), store.mediaType(), random);
+        tag.high(),
+        tag.low(),
+        version,
+        store.id(),
+        store.body(),
+        store.mediaType(),
+        store.indexKeys(),
+        random);
   }
 
   /** {@code callback} receives null if {@code blocks} are not the version of {@code entry}. */

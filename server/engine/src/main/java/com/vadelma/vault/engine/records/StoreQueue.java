@@ -3,6 +3,7 @@ package com.vadelma.vault.engine.records;
 import static com.vadelma.vault.directory.extents.StoredArray.SHARE_BYTES;
 
 import com.vadelma.vault.crypto.RecordCipher;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.LoggedWrite;
@@ -33,8 +34,8 @@ final class StoreQueue implements WaitingWrites {
   private static final int LARGE_STORE_BYTES = 64 << 10;
   private static final long MAX_LARGE_BYTES = 128L << 20;
 
-  /** Keeps a batch's command below 1 MiB, whatever the preconditions of its stores. */
-  private static final int MAX_BATCH_CONDITION_VERSIONS = 32_768;
+  /** Keeps a batch's command below 1 MiB, whatever the preconditions and keys of its stores. */
+  private static final int MAX_BATCH_OPTIONAL_LONGS = 32_768;
 
   /**
    * Uploads and bulk stores leave this much of the log and the cache, so that other stores need not
@@ -219,7 +220,7 @@ final class StoreQueue implements WaitingWrites {
           .shouldDrop(store.pending.arrivalNanos, now)) {
         tracker.abandonOperation(store.pending, RefusalCause.OVERLOADED);
       } else if (batch.byteCount + store.getNextPartBytes() <= limit
-          && batch.conditionVersionCount < MAX_BATCH_CONDITION_VERSIONS
+          && batch.optionalLongCount < MAX_BATCH_OPTIONAL_LONGS
           && mayStart.test(store)) {
         if (isBulk) {
           lastBulkNanos = now;
@@ -271,7 +272,7 @@ final class StoreQueue implements WaitingWrites {
     private final List<LoggedWrite> proposedWrites = new ArrayList<>();
     private final long startNanos = context.nanoTime();
     private int byteCount;
-    private int conditionVersionCount;
+    private int optionalLongCount;
 
     void addPart(PendingStore store, long nowNanos) {
       int partBytes = store.getNextPartBytes();
@@ -279,7 +280,9 @@ final class StoreQueue implements WaitingWrites {
       store.pending.trace.enterStage(Stage.PROVIDERS, nowNanos);
       store.batchedBytes += partBytes;
       byteCount += partBytes;
-      conditionVersionCount += store.pending.operation.precondition().countVersions();
+      optionalLongCount +=
+          store.pending.operation.precondition().countVersions()
+              + (store.request.indexKeys().isEmpty() ? 0 : IndexEntry.MAX_KEY_COUNT + 1);
       waitingBytes -= partBytes;
     }
 
@@ -339,7 +342,8 @@ final class StoreQueue implements WaitingWrites {
           part.offset,
           part.byteCount,
           absenceVersions.resolvePrecondition(store.request),
-          store.request.idempotencyKey());
+          store.request.idempotencyKey(),
+          cryptor.computeIndexEntry(store.request));
     }
 
     @Override

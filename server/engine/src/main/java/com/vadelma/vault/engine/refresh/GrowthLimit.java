@@ -182,7 +182,8 @@ public final class GrowthLimit {
     }
     RecordEntry previous = directory.findRecord(store.tag());
     int byteCount =
-        RecordCipher.computeCiphertextBytes(store.id(), store.body(), store.mediaType());
+        RecordCipher.computeCiphertextBytes(
+            store.id(), store.body(), store.mediaType(), store.indexKeys());
     return admitsBlocks(
         Math.ceilDiv(byteCount, SHARE_BYTES) - (previous == null ? 0 : previous.blocks().length));
   }

@@ -3,6 +3,7 @@ package com.vadelma.vault.engine.split;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.HashClass;
 import com.vadelma.vault.directory.RecordTag;
@@ -17,6 +18,7 @@ import com.vadelma.vault.shard.api.Requester;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -49,6 +51,9 @@ final class RecordCopier {
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(250);
   private static final long REPAIR_CHECK_NANOS = SECONDS.toNanos(1);
+
+  /** The backup shows whether a store has keys, but not how many. */
+  private static final IndexKeys COVER_KEYS = IndexKeys.of(List.of("0"));
 
   private final LeaderContext context;
   private final RecordSource source;
@@ -212,15 +217,26 @@ final class RecordCopier {
   private SplitRequest.Body convertToCover(SplitRequest.Body request) {
     return switch (request) {
       case PutRecord(_, Outcome.Found found) ->
-          createCover(found.id().length, found.body().length, found.mediaType());
-      case PutPlaceholder(var command) -> createCover(1, command.bodyBytes(), MediaType.NONE);
+          createCover(
+              found.id().length,
+              found.body().length,
+              found.mediaType(),
+              found.indexKeys().createCover());
+      case PutPlaceholder(var command) ->
+          createCover(
+              1,
+              command.bodyBytes(),
+              MediaType.NONE,
+              command.indexEntry().isEmpty() ? IndexKeys.NONE : COVER_KEYS);
       default -> new SplitRequest.RemoveRecord(drawTag());
     };
   }
 
-  private PutCover createCover(int idBytes, int bodyBytes, MediaType mediaType) {
+  private PutCover createCover(
+      int idBytes, int bodyBytes, MediaType mediaType, IndexKeys indexKeys) {
     long version = context.random.nextLong() | 1;
-    var record = new Outcome.Found(version, new byte[idBytes], new byte[bodyBytes], mediaType);
+    var record =
+        new Outcome.Found(version, new byte[idBytes], new byte[bodyBytes], mediaType, indexKeys);
     return new PutCover(new PutRecord(drawTag(), record));
   }
 

@@ -67,7 +67,9 @@ final class RecordSource {
               && directory.findVersion(tag) == entry.version() -> {
         returnedSlotCounts.put(
             tag, entry.isPlaceholder() ? NO_RETURNED_SLOT_COUNT : returnedSlotCount);
-        var command = new Command.ImportPlaceholder(tag, entry.version(), entry.bodyBytes());
+        var command =
+            new Command.ImportPlaceholder(
+                tag, entry.version(), entry.bodyBytes(), directory.findIndexEntry(tag));
         yield new FetchedRecord(tag, entry.version(), new PutPlaceholder(command));
       }
       default -> null;

@@ -1,12 +1,15 @@
 package com.vadelma.vault.engine.split;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.TableSlice;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.records.SavedResult;
+import com.vadelma.vault.directory.tables.Streams;
 import com.vadelma.vault.engine.split.SplitReply.Status;
 import com.vadelma.vault.engine.split.SplitRequest.Activate;
 import com.vadelma.vault.engine.split.SplitRequest.FillPlaceholder;
@@ -24,6 +27,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,11 +160,18 @@ public final class SplitCodec {
         output.writeByte(PUT_COVER);
         writeRecord(output, put.tag(), put.record());
       }
-      case PutPlaceholder(Command.ImportPlaceholder(RecordTag tag, long version, int size)) -> {
+      case PutPlaceholder(
+              Command.ImportPlaceholder(
+                  RecordTag tag,
+                  long version,
+                  int size,
+                  IndexEntry entry)) -> {
         output.writeByte(PUT_PLACEHOLDER);
         writeTag(output, tag);
         output.writeLong(version);
         output.writeInt(size);
+        output.writeInt(entry.scope());
+        Streams.writeLongs(output, entry.keyHashes());
       }
       case ListPlaceholders(List<RecordTag> tags) -> {
         output.writeByte(LIST_PLACEHOLDERS);
@@ -191,7 +202,11 @@ public final class SplitCodec {
       case PUT_COVER -> new SplitRequest.PutCover(readRecord(input));
       case PUT_PLACEHOLDER ->
           new PutPlaceholder(
-              new Command.ImportPlaceholder(readTag(input), input.readLong(), input.readInt()));
+              new Command.ImportPlaceholder(
+                  readTag(input),
+                  input.readLong(),
+                  input.readInt(),
+                  new IndexEntry(input.readInt(), Streams.readLongs(input))));
       case LIST_PLACEHOLDERS -> new ListPlaceholders(readTags(input));
       case REMOVE_RECORD -> new RemoveRecord(readTag(input));
       case PUT_RESULTS -> new PutResults(readResults(input));
@@ -207,6 +222,7 @@ public final class SplitCodec {
     writeArray(output, record.id());
     writeArray(output, record.body());
     output.writeUTF(record.mediaType().getText());
+    writeArray(output, record.indexKeys().toBytes());
   }
 
   private static PutRecord readRecord(DataInputStream input) throws IOException {
@@ -216,7 +232,8 @@ public final class SplitCodec {
             input.readLong(),
             readArray(input),
             readArray(input),
-            MediaType.fromText(input.readUTF())));
+            MediaType.fromText(input.readUTF()),
+            IndexKeys.readFrom(ByteBuffer.wrap(readArray(input)))));
   }
 
   private static void writeResults(DataOutputStream output, List<SavedResult> results)

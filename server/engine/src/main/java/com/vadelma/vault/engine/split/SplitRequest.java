@@ -34,7 +34,8 @@ public record SplitRequest(long session, long generation, Body body) {
   public record PutRecord(RecordTag tag, Outcome.Found record) implements Body {
     Operation.Store createStore(Precondition precondition) {
       return new Operation.Store(
-          tag, precondition, null, record.id(), record.body(), record.mediaType());
+              tag, precondition, null, record.id(), record.body(), record.mediaType())
+          .withIndexKeys(record.indexKeys());
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PadExpander;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.blocks.Addresses;
@@ -58,7 +59,16 @@ final class BlockWorkload {
       int byteCount = index % 2 == 0 ? StoredArray.SHARE_BYTES : 20 + fixture.random.nextInt(980);
       writes.add(
           new LoggedWrite.Store(
-              getTag(index), nextVersion++, 0, 0, 1, 0, byteCount, Precondition.NONE, null));
+              getTag(index),
+              nextVersion++,
+              0,
+              0,
+              1,
+              0,
+              byteCount,
+              Precondition.NONE,
+              null,
+              IndexEntry.NONE));
     }
     List<Layout> layouts =
         IntStream.range(0, Membership.PROVIDER_COUNT)

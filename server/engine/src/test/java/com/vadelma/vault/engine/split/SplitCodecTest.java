@@ -3,8 +3,10 @@ package com.vadelma.vault.engine.split;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.TableSlice;
@@ -75,14 +77,21 @@ class SplitCodecTest {
         new SplitRequest.OpenSession(random.nextInt()),
         new SplitRequest.ListVersions(new TableSlice(random.nextInt(100), 100)),
         new SplitRequest.PutRecord(
-            tag, new Outcome.Found(random.nextLong(), new byte[] {1}, body, mediaType)),
+            tag,
+            new Outcome.Found(
+                random.nextLong(),
+                new byte[] {1},
+                body,
+                mediaType,
+                IndexKeys.of(List.of("a", "b")))),
         new SplitRequest.PutCover(
             new SplitRequest.PutRecord(tag, new Outcome.Found(1, new byte[1], body, mediaType))),
         new SplitRequest.RemoveRecord(tag),
         new SplitRequest.PutResults(
             List.of(new SavedResult(key, Result.Status.CREATED, random.nextLong()))),
         new SplitRequest.PutPlaceholder(
-            new Command.ImportPlaceholder(tag, random.nextLong(), random.nextInt())),
+            new Command.ImportPlaceholder(
+                tag, random.nextLong(), random.nextInt(), new IndexEntry(1, new long[] {2, -3}))),
         new SplitRequest.ListPlaceholders(List.of(tag)),
         new SplitRequest.FillPlaceholder(
             new SplitRequest.PutRecord(tag, new Outcome.Found(1, new byte[1], body, mediaType))),

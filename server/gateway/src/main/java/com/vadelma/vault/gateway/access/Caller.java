@@ -3,6 +3,8 @@ package com.vadelma.vault.gateway.access;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.directory.PostingRequest.ScopeRange;
+import com.vadelma.vault.shard.api.IndexHasher;
 import com.vadelma.vault.shard.api.Requester;
 import io.github.bucket4j.Bucket;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated credential or JWT, and its rate limit at this gateway. Thread-safe. */
@@ -180,6 +183,15 @@ public final class Caller {
       }
     }
     return exactIds.stream().anyMatch(each -> Arrays.equals(each, id));
+  }
+
+  /** Returns ranges that have the scopes of all ids that the caller may read. */
+  public List<ScopeRange> listReadableScopes(IndexHasher hasher) {
+    return Stream.concat(
+            idPrefixes.getOrDefault(RecordAccess.READ, List.of()).stream()
+                .map(hasher::computePrefixRange),
+            exactIds.stream().map(hasher::computeIdRange))
+        .toList();
   }
 
   /** Counts one request, or returns false if it would exceed the rate limit. */

@@ -61,7 +61,9 @@ public record AuditEvent(
     SEARCH_AUDIT,
     SET_ISSUER,
     REMOVE_ISSUER,
-    ABANDON_SLOTS
+    ABANDON_SLOTS,
+    /** A request for a page of a query, without its key. Each returned record has a FETCH. */
+    QUERY
   }
 
   public AuditEvent(

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyring used only for keyed hashes, which no rotation changes
  * @param credentialsCurrent whether this gateway has lately compared its credentials with enough
  *     others to know of every revocation
- * @param isolatesRequesters false with the paged engine, whose shards have one queue for all
+ * @param isOblivious false with the paged engine, whose shards have one queue for all requesters,
+ *     and no index
  */
 public record ApiEnvironment(
     Keyring keyring,
@@ -24,13 +25,23 @@ public record ApiEnvironment(
     AuditLog auditLog,
     MemoryBudget budget,
     RequestMetrics metrics,
-    boolean isolatesRequesters) {
+    boolean isOblivious) {
   public ApiEnvironment {
     keyring = keyring.retainIndexSecretOnly();
   }
 
+  /** Throws {@link ProblemException} unless the engine indexes records. */
+  void checkIndexSupport() {
+    if (!isOblivious) {
+      throw new ProblemException(
+          Problem.UNSUPPORTED_INTERACTION,
+          "Index keys, queries and FHIR searches need the oblivious engine, and this cluster has"
+              + " the paged one. Use ids, or convert the cluster; see 'vadelma upgrade --help'.");
+    }
+  }
+
   Requester selectRequester(@Nullable Caller caller, boolean isBulk) {
-    if (caller == null || !isolatesRequesters) {
+    if (caller == null || !isOblivious) {
       return Requester.DEFAULT;
     }
     return isBulk ? caller.getRequester().toBulk() : caller.getRequester();

@@ -35,7 +35,7 @@ class BatchCall extends ApiCall {
   private static final int FIRST_FETCH_MAX_BYTES = MAX_RECORD_BYTES / MAX_RUNNING_FETCHES;
 
   /** Reserved for each result besides its id, body and media type. */
-  private static final int RESULT_OVERHEAD_BYTES = 512;
+  static final int RESULT_OVERHEAD_BYTES = 512;
 
   private static final Reply REQUEST_TOO_LARGE =
       Reply.ofProblem(

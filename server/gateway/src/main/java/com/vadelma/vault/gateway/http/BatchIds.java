@@ -50,7 +50,7 @@ final class BatchIds {
   }
 
   /** Stricter than Jackson's decoder, which also accepts UTF-16 and overlong sequences. */
-  private static String decodeUtf8(byte[] body) throws CharacterCodingException {
+  static String decodeUtf8(byte[] body) throws CharacterCodingException {
     return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
   }
 

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.shard.api.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -8,6 +9,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON body of a batch reply. Each result is encoded when it arrives, in any order, so the
@@ -22,6 +24,8 @@ final class BatchReply implements BatchCall.ReplyEncoder {
   /** A result is the text before its last string value, that value, and {@link #RESULT_END}. */
   private static final int PARTS_PER_RESULT = 3;
 
+  private static final int MAX_ESCAPE_BYTES = 6;
+
   private final List<byte[]> ids;
   private final byte[][] parts;
 
@@ -32,9 +36,24 @@ final class BatchReply implements BatchCall.ReplyEncoder {
     parts[parts.length - 1] = REPLY_END;
   }
 
-  /** Returns an upper bound of the encoded body and media type of {@code record}. */
+  /** Returns the reply to a query. {@code cursor} needs no escapes. */
+  static BatchReply ofPage(List<Outcome.Found> records, @Nullable String cursor) {
+    var reply = new BatchReply(records.stream().map(Outcome.Found::id).toList());
+    for (int index = 0; index < records.size(); index++) {
+      reply.setRecord(index, records.get(index));
+    }
+    reply.parts[reply.parts.length - 1] =
+        encodeText("],\"cursor\":" + (cursor == null ? "null" : '"' + cursor + '"') + "}");
+    return reply;
+  }
+
+  /** Returns an upper bound of the encoded body, media type and index keys of {@code record}. */
   static int computeEncodedBytes(Outcome.Found record) {
-    return 4 * Math.ceilDiv(record.body().length, 3) + 2 * record.mediaType().getText().length();
+    int keyBytes =
+        record.indexKeys().isEmpty() ? 0 : MAX_ESCAPE_BYTES * record.indexKeys().toBytes().length;
+    return keyBytes
+        + 4 * Math.ceilDiv(record.body().length, 3)
+        + 2 * record.mediaType().getText().length();
   }
 
   @Override
@@ -42,6 +61,11 @@ final class BatchReply implements BatchCall.ReplyEncoder {
     StringBuilder text = startResult(index, 200);
     appendField(text, "etag", EntityTags.formatTag(record.version()));
     appendField(text, "media_type", ContentTypes.formatHeader(record.mediaType()));
+    if (!record.indexKeys().isEmpty()) {
+      text.append("\"index_keys\":")
+          .append(new String(Json.toBytes(record.indexKeys().getKeys()), StandardCharsets.UTF_8))
+          .append(',');
+    }
     finishResult(index, text, "body_base64", Base64.getEncoder().encode(record.body()));
   }
 

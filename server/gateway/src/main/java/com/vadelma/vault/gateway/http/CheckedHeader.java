@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.network.ApiHeaders;
+import com.vadelma.vault.network.IndexKeysHeader;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ enum CheckedHeader {
   EXPECT("Expect"),
   PREFER("Prefer"),
   SECURITY_CONTEXT("X-Security-Context"),
+  INDEX_KEYS(IndexKeysHeader.NAME),
   METHOD(ApiHeaders.METHOD),
   PRIORITY(ApiHeaders.PRIORITY),
   REQUEST_ID(ApiHeaders.REQUEST_ID),
@@ -72,6 +74,11 @@ enum CheckedHeader {
       case IF_NONE_EXIST ->
           throw createFailure(
               "is not supported, since there is no search. Use PUT with If-None-Match: *.");
+      case INDEX_KEYS -> {
+        if (!head.storesRecord) {
+          throw createFailure("applies only to the store of one record. Remove it.");
+        }
+      }
       case METHOD -> {
         if (!value.equals(head.method)) {
           throw createFailure("must be PUT or DELETE, on a POST for one record. Correct it.");

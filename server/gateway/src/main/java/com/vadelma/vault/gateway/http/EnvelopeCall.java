@@ -2,10 +2,13 @@ package com.vadelma.vault.gateway.http;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.shard.api.Operation;
 import io.netty.util.AsciiString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
@@ -23,13 +26,13 @@ final class EnvelopeCall extends RecordCall {
       Reply.ofProblem(
           Problem.INVALID_ARGUMENT,
           "The body must be one JSON object in UTF-8 with \"body_base64\", in Base64 with padding,"
-              + " and optionally \"media_type\". Correct it.");
+              + " and optionally \"media_type\" and \"index_keys\". Correct it.");
 
   /** In a JSON string with its quotes and escapes, padding that more Base64 follows. */
   private static final Pattern INNER_PADDING =
       Pattern.compile("(?:=|\\\\u003[dD])(?:=|\\\\u003[dD]|\\\\[nrt]| )*+[^\"]");
 
-  private record Envelope(byte[] body, MediaType mediaType) {}
+  private record Envelope(byte[] body, MediaType mediaType, List<String> indexKeys) {}
 
   EnvelopeCall(LoopContext context, RequestHead head) {
     super(context, head, head.method.equals("PUT") ? "PUT" : "");
@@ -58,6 +61,12 @@ final class EnvelopeCall extends RecordCall {
         EnvelopeCall::parseEnvelope,
         envelope -> {
           setMediaType(envelope.mediaType());
+          try {
+            addIndexKeys(envelope.indexKeys());
+          } catch (ProblemException e) {
+            exchange.sendReply(e.getReply());
+            return;
+          }
           super.executeRequest(envelope.body(), exchange);
         });
   }
@@ -66,6 +75,7 @@ final class EnvelopeCall extends RecordCall {
   private static Envelope parseEnvelope(byte[] json) {
     byte[] body = null;
     String mediaType = null;
+    var indexKeys = new ArrayList<String>();
     try (JsonParser parser = ClientJson.createFactoryBuilder().build().createParser(json)) {
       checkStructure(parser.nextToken() == JsonToken.START_OBJECT);
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
@@ -74,8 +84,16 @@ final class EnvelopeCall extends RecordCall {
           body = readBase64(parser, json);
         } else if (key.equals("media_type") && value == JsonToken.VALUE_STRING) {
           mediaType = parser.getText();
+        } else if (key.equals("index_keys") && value == JsonToken.START_ARRAY) {
+          while (parser.nextToken() == JsonToken.VALUE_STRING
+              && indexKeys.size() <= IndexKeys.MAX_COUNT) {
+            indexKeys.add(parser.getText());
+          }
+          checkStructure(parser.currentToken() == JsonToken.END_ARRAY);
         } else {
-          checkStructure(key.equals("media_type") && value == JsonToken.VALUE_NULL);
+          checkStructure(
+              (key.equals("media_type") || key.equals("index_keys"))
+                  && value == JsonToken.VALUE_NULL);
         }
       }
       checkStructure(parser.nextToken() == null && body != null);
@@ -85,7 +103,7 @@ final class EnvelopeCall extends RecordCall {
     if (Objects.requireNonNull(body).length > Operation.MAX_BODY_BYTES) {
       throw new ProblemException(Problem.BODY_TOO_LARGE);
     }
-    return new Envelope(body, ContentTypes.parseHeader(mediaType));
+    return new Envelope(body, ContentTypes.parseHeader(mediaType), indexKeys);
   }
 
   /** Decodes the current string without buffering its text, which Jackson checks only in part. */

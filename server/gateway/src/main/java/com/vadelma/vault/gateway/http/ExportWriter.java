@@ -190,6 +190,9 @@ final class ExportWriter {
     if (!found.mediaType().equals(MediaType.NONE)) {
       json.writeStringField("media_type", found.mediaType().getText());
     }
+    if (!found.indexKeys().isEmpty()) {
+      json.writePOJOField("index_keys", found.indexKeys().getKeys());
+    }
     json.writeBinaryField("body_base64", found.body());
     finishLine();
     recordCount++;

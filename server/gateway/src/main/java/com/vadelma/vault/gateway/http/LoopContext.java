@@ -1,9 +1,11 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.crypto.CursorCipher;
 import com.vadelma.vault.crypto.KeyedHash;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.shard.api.IndexHasher;
 import com.vadelma.vault.shard.api.RecordLocator;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
@@ -43,6 +45,8 @@ final class LoopContext {
   private final Router router;
   private final RecordLocator locator;
   private final KeyedHash idempotencyHash;
+  private final IndexHasher indexHasher;
+  private final CursorCipher cursorCipher;
   private final Set<Connection> connections = new HashSet<>();
   private final Map<Route, Semaphore> handlerPermits = new HashMap<>();
   private final Set<Exchange> activeExchanges = new HashSet<>();
@@ -73,6 +77,8 @@ final class LoopContext {
     overloadControl = new OverloadControl(router.getLoop()::nanoTime);
     locator = new RecordLocator(environment.keyring());
     idempotencyHash = new KeyedHash(environment.keyring(), "idempotency");
+    indexHasher = new IndexHasher(environment.keyring());
+    cursorCipher = new CursorCipher(environment.keyring());
     getLoop().execute(this::checkTimeouts);
   }
 
@@ -99,9 +105,11 @@ final class LoopContext {
     if (FhirTarget.isFhirPath(head.getPath())) {
       return FhirTarget.createCall(this, head);
     }
-    return head.getPath().equals(BatchCall.PATH)
-        ? new BatchCall(this, head)
-        : new RouteCall(this, head);
+    return switch (head.getPath()) {
+      case BatchCall.PATH -> new BatchCall(this, head);
+      case QueryCall.PATH -> new QueryCall(this, head);
+      default -> new RouteCall(this, head);
+    };
   }
 
   /** Thread-safe. */
@@ -157,6 +165,14 @@ final class LoopContext {
 
   KeyedHash getIdempotencyHash() {
     return idempotencyHash;
+  }
+
+  IndexHasher getIndexHasher() {
+    return indexHasher;
+  }
+
+  CursorCipher getCursorCipher() {
+    return cursorCipher;
   }
 
   OverloadControl getOverloadControl() {

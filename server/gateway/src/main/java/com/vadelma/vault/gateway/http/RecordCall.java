@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.KeyedHash;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
@@ -14,6 +15,7 @@ import com.vadelma.vault.gateway.routing.ClusterDeadline;
 import com.vadelma.vault.gateway.routing.ClusterTime;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.network.ApiHeaders;
+import com.vadelma.vault.network.IndexKeysHeader;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.WriteDeadline;
@@ -22,10 +24,12 @@ import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A request to {@code /v1/records/{id}}. Subclasses serve other representations of a record. */
@@ -34,6 +38,7 @@ class RecordCall extends ApiCall {
 
   private static final AsciiString SHARD_HEADER = AsciiString.cached("vadelma-shard");
   private static final AsciiString ABSENCE_HEADER = AsciiString.cached(ApiHeaders.ABSENCE_ETAG);
+  private static final AsciiString INDEX_KEYS_HEADER = AsciiString.cached(IndexKeysHeader.NAME);
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
   private static final Reply WEAK_TAG_FAILED =
       Reply.ofProblem(
@@ -49,6 +54,8 @@ class RecordCall extends ApiCall {
   private String callerName = "";
   private Precondition precondition = Precondition.NONE;
   private MediaType mediaType = MediaType.NONE;
+  private IndexKeys indexKeys = IndexKeys.NONE;
+  private IndexKeys fetchedIndexKeys = IndexKeys.NONE;
   private WriteDeadline deadline = WriteDeadline.NONE;
   private int shard = -1;
   private int requestBodyBytes;
@@ -88,9 +95,24 @@ class RecordCall extends ApiCall {
     mediaType = storedType;
   }
 
+  /** Adds to the keys of the stored record, or throws {@link ProblemException}. */
+  final void addIndexKeys(List<String> keys) {
+    if (keys.isEmpty()) {
+      return;
+    }
+    context.getEnvironment().checkIndexSupport();
+    try {
+      indexKeys = IndexKeys.of(Stream.concat(indexKeys.getKeys().stream(), keys.stream()).toList());
+    } catch (IllegalArgumentException e) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT,
+          "The index keys are invalid: " + e.getMessage() + ". Correct them.");
+    }
+  }
+
   /**
    * Identifies repetitions of the request by {@code body}, for a store whose record differs between
-   * attempts. Call it after {@link #setMediaType}.
+   * attempts. Call it after {@link #setMediaType} and {@link #addIndexKeys}.
    */
   final void setFingerprintBody(byte[] body) {
     if (head.idempotencyKey != null || needsProxyKey()) {
@@ -136,11 +158,22 @@ class RecordCall extends ApiCall {
     }
     if (action == Action.STORE) {
       mediaType = ContentTypes.parseHeader(head.contentType);
+      head.storesRecord = true;
+      addIndexKeys(parseIndexKeys(head.checkedHeaders.get(CheckedHeader.INDEX_KEYS)).getKeys());
       checkBodyEndIsProvable();
     }
     shard = context.getRouter().selectShard(tag);
     if (!context.getOverloadControl().admitsBody(shard, getRequester(), head.contentLength)) {
       throw new ProblemException(Problem.OVERLOADED);
+    }
+  }
+
+  private static IndexKeys parseIndexKeys(@Nullable String header) {
+    try {
+      return header == null ? IndexKeys.NONE : IndexKeys.of(IndexKeysHeader.parseHeader(header));
+    } catch (IllegalArgumentException e) {
+      throw CheckedHeader.INDEX_KEYS.createFailure(
+          "is invalid: " + e.getMessage() + ". Send a list such as \"patient=1\", \"mrn=42\".");
     }
   }
 
@@ -254,7 +287,7 @@ class RecordCall extends ApiCall {
                 .computeHash(encodeText(callerName), id, NO_ID, fingerprint));
     routeOperation(
         action == Action.STORE
-            ? new Operation.Store(recordTag, precondition, key, id, body, mediaType, deadline)
+            ? createStore(key, body)
             : new Operation.Delete(recordTag, precondition, key, deadline),
         callback);
   }
@@ -330,9 +363,20 @@ class RecordCall extends ApiCall {
   }
 
   private Operation.Store createStore(byte[] body, boolean hashesMediaType) {
-    IdempotencyKey key = computeIdempotencyKey(id, body, hashesMediaType);
+    return createStore(computeIdempotencyKey(id, body, hashesMediaType), body);
+  }
+
+  private Operation.Store createStore(@Nullable IdempotencyKey key, byte[] body) {
     return new Operation.Store(
-        Objects.requireNonNull(tag), precondition, key, id, body, mediaType, deadline);
+        Objects.requireNonNull(tag),
+        precondition,
+        key,
+        id,
+        body,
+        mediaType,
+        indexKeys,
+        deadline,
+        getRequester());
   }
 
   private @Nullable IdempotencyKey computeIdempotencyKey(
@@ -356,6 +400,16 @@ class RecordCall extends ApiCall {
     byte[] method = encodeText(head.method);
     byte[] ifMatch = encodeText(Arrays.toString(precondition.ifMatch()));
     byte[] ifNoneMatch = encodeText(Arrays.toString(precondition.ifNoneMatch()));
+    if (!indexKeys.isEmpty()) {
+      return hash.computeHash(
+              method,
+              ifMatch,
+              ifNoneMatch,
+              body,
+              encodeText(mediaType.getText()),
+              indexKeys.toBytes())
+          .getLong();
+    }
     ByteBuffer fingerprint =
         hashesMediaType
             ? hash.computeHash(method, ifMatch, ifNoneMatch, body, encodeText(mediaType.getText()))
@@ -369,10 +423,12 @@ class RecordCall extends ApiCall {
 
   private Reply toReply(Outcome outcome, Exchange exchange) {
     return switch (outcome) {
-      case Outcome.Found(long version, _, byte[] body, MediaType storedType) ->
-          exchange.tryReserve(body.length)
-              ? Reply.ofRecord(version, body.length, body, storedType)
-              : Reply.ofProblem(Problem.OVERLOADED);
+      case Outcome.Found(long version, _, byte[] body, MediaType storedType, var storedKeys) -> {
+        fetchedIndexKeys = storedKeys;
+        yield exchange.tryReserve(body.length)
+            ? Reply.ofRecord(version, body.length, body, storedType)
+            : Reply.ofProblem(Problem.OVERLOADED);
+      }
       case Outcome.Metadata(long version, int size, var storedType) ->
           Reply.ofRecord(version, size, Reply.NO_BODY, storedType);
       case Outcome.NotModified(long version) -> Reply.ofVersion(304, version);
@@ -424,6 +480,9 @@ class RecordCall extends ApiCall {
     super.addHeaders(reply, headers);
     if (shard >= 0) {
       headers.accept(SHARD_HEADER, Integer.toString(shard));
+    }
+    if (!fetchedIndexKeys.isEmpty() && reply.status() == 200) {
+      headers.accept(INDEX_KEYS_HEADER, IndexKeysHeader.formatHeader(fetchedIndexKeys.getKeys()));
     }
     if (absenceVersion != 0) {
       headers.accept(ABSENCE_HEADER, EntityTags.formatTag(absenceVersion));

@@ -59,6 +59,9 @@ final class RequestHead {
 
   boolean isHttp2;
 
+  /** Set at the admission of a request that stores one record. */
+  boolean storesRecord;
+
   private final boolean hasRepeatableMethod;
 
   /** The length of the target and of all header values. */

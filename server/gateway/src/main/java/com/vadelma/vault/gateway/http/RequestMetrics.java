@@ -18,6 +18,7 @@ public final class RequestMetrics {
   private final Map<Action, DistributionDataPoint> latencies = new EnumMap<>(Action.class);
   private final Map<Problem, CounterDataPoint> errors = new EnumMap<>(Problem.class);
   private final DistributionDataPoint batchLatency;
+  private final DistributionDataPoint queryLatency;
 
   public RequestMetrics(PrometheusRegistry registry) {
     Histogram latency =
@@ -29,6 +30,7 @@ public final class RequestMetrics {
       latencies.put(action, latency.labelValues(action.name().toLowerCase(Locale.ROOT)));
     }
     batchLatency = latency.labelValues("batch_get");
+    queryLatency = latency.labelValues("query");
     Counter errorCount =
         Counter.builder()
             .name("vadelma_request_errors_total")
@@ -62,6 +64,11 @@ public final class RequestMetrics {
 
   void recordBatch(@Nullable Problem problem, long nanos) {
     batchLatency.observe(Unit.nanosToSeconds(nanos));
+    countError(problem);
+  }
+
+  void recordQuery(@Nullable Problem problem, long nanos) {
+    queryLatency.observe(Unit.nanosToSeconds(nanos));
     countError(problem);
   }
 

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * operation: [requester] | kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id, media type (stores)
+ *            | index keys (stores of the kind INDEXED_STORE)
  *            | start time (writes with a deadline; release 0.3.0 omits and skips it)
  * requester: kind (1) | id (8) | priority (1); only with the oblivious engine
  * start time: clock id (8) | milliseconds (8)
@@ -37,7 +39,8 @@ final class OperationCodec {
     FETCH_METADATA,
     STORE,
     DELETE,
-    REQUESTER
+    REQUESTER,
+    INDEXED_STORE
   }
 
   private enum OutcomeKind {
@@ -90,10 +93,14 @@ final class OperationCodec {
         }
       }
       case Operation.Store store -> {
-        writePrefix(output, OperationKind.STORE, store);
+        writePrefix(
+            output,
+            store.indexKeys().isEmpty() ? OperationKind.STORE : OperationKind.INDEXED_STORE,
+            store);
         writeKey(output, store.idempotencyKey());
         writeBytes(output, store.id());
         writeText(output, store.mediaType().getText());
+        writeIndexKeys(output, store.indexKeys());
       }
       case Operation.Delete delete -> {
         writePrefix(output, OperationKind.DELETE, delete);
@@ -128,7 +135,7 @@ final class OperationCodec {
               kind == OperationKind.FETCH_METADATA,
               input.isReadable() ? input.readInt() : Operation.MAX_BODY_BYTES,
               input.isReadable() && input.readBoolean());
-      case STORE ->
+      case STORE, INDEXED_STORE ->
           new Operation.Store(
               tag,
               precondition,
@@ -136,7 +143,9 @@ final class OperationCodec {
               readBytes(input),
               body,
               readMediaType(input),
-              readDeadline(input, clock));
+              kind == OperationKind.STORE ? IndexKeys.NONE : readIndexKeys(input),
+              readDeadline(input, clock),
+              Requester.DEFAULT);
       case DELETE ->
           new Operation.Delete(tag, precondition, readKey(input), readDeadline(input, clock));
       case REQUESTER -> throw new CorruptedFrameException("the operation has two requesters");
@@ -151,9 +160,10 @@ final class OperationCodec {
 
   static void writeOutcome(ByteBuf output, Outcome outcome) {
     switch (outcome) {
-      case Outcome.Found(long version, byte[] id, _, MediaType mediaType) -> {
+      case Outcome.Found(long version, byte[] id, _, MediaType mediaType, IndexKeys indexKeys) -> {
         writeBytes(writeEnum(output, OutcomeKind.FOUND).writeLong(version), id);
         writeText(output, mediaType.getText());
+        writeIndexKeys(output, indexKeys);
       }
       case Outcome.Metadata(long version, int size, var mediaType) -> {
         writeEnum(output, OutcomeKind.METADATA).writeLong(version).writeInt(size);
@@ -186,7 +196,8 @@ final class OperationCodec {
   static Outcome readOutcome(ByteBuf input, byte[] body) {
     return switch (readEnum(input, OUTCOME_KINDS)) {
       case FOUND ->
-          new Outcome.Found(input.readLong(), readBytes(input), body, readMediaType(input));
+          new Outcome.Found(
+              input.readLong(), readBytes(input), body, readMediaType(input), input.isReadable() ? readIndexKeys(input) : IndexKeys.NONE);
       case METADATA ->
           new Outcome.Metadata(
               input.readLong(), input.readInt(), input.readBoolean() ? readMediaType(input) : null);
@@ -243,6 +254,17 @@ final class OperationCodec {
           "unknown " + values.getClass().getComponentType().getSimpleName() + " " + ordinal);
     }
     return values[ordinal];
+  }
+
+  /** Writes nothing for a record without keys, which so has the format of release 0.4.0. */
+  private static void writeIndexKeys(ByteBuf output, IndexKeys indexKeys) {
+    if (!indexKeys.isEmpty()) {
+      writeBytes(output, indexKeys.toBytes());
+    }
+  }
+
+  private static IndexKeys readIndexKeys(ByteBuf input) {
+    return IndexKeys.readFrom(input.readSlice(input.readUnsignedShort()).nioBuffer());
   }
 
   private static MediaType readMediaType(ByteBuf input) {

@@ -111,6 +111,10 @@ public final class Router implements PeerCaller {
     return peers.hasOlderPeer();
   }
 
+  ShardMap getShardMap() {
+    return environment.shards().getShardMap();
+  }
+
   /** Returns the known leaders by shard. Thread-safe. */
   public Map<Integer, LeaderClaim> getLeaders() {
     return status.leaders();
@@ -194,7 +198,12 @@ public final class Router implements PeerCaller {
     LeaderClaim leader = getLeaders().get(shard);
     return leader == null
         ? CompletableFuture.failedFuture(new IOException("shard " + shard + " has no leader"))
-        : sendCall(leader.gateway(), method, request, peers::findLink);
+        : sendCall(leader.gateway(), method, request);
+  }
+
+  /** Makes one call, through a relay if necessary. Thread-safe. */
+  CompletableFuture<byte[]> sendCall(String gateway, String method, byte[] request) {
+    return sendCall(gateway, method, request, peers::findLink);
   }
 
   /** Thread-safe. {@code linkFinder} runs on this router's loop. */

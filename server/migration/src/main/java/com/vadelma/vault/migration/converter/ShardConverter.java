@@ -5,6 +5,7 @@ import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.consensus.ratis.StoredLog;
 import com.vadelma.vault.directory.Handover;
+import com.vadelma.vault.directory.IndexEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.LogEntry;
@@ -225,7 +226,8 @@ final class ShardConverter {
         }
         lostCount += entry.isPlaceholder() ? 0 : 1;
         placeholders.add(
-            new Command.ImportPlaceholder(entry.tag(), entry.version(), entry.bodyBytes()));
+            new Command.ImportPlaceholder(
+                entry.tag(), entry.version(), entry.bodyBytes(), IndexEntry.NONE));
       }
     }
     if (lostCount > options.maxUnreadableCount()) {

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.api;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
@@ -77,15 +78,30 @@ public sealed interface Operation {
       byte[] id,
       byte[] body,
       MediaType mediaType,
+      IndexKeys indexKeys,
       WriteDeadline deadline,
       Requester requester)
       implements Write {
     @Override
     public Store withRequester(Requester newRequester) {
       return new Store(
-          tag, precondition, idempotencyKey, id, body, mediaType, deadline, newRequester);
+          tag,
+          precondition,
+          idempotencyKey,
+          id,
+          body,
+          mediaType,
+          indexKeys,
+          deadline,
+          newRequester);
     }
 
+    public Store withIndexKeys(IndexKeys newKeys) {
+      return new Store(
+          tag, precondition, idempotencyKey, id, body, mediaType, newKeys, deadline, requester);
+    }
+
+    /** Creates a store without index keys. */
     public Store(
         RecordTag tag,
         Precondition precondition,
@@ -94,7 +110,16 @@ public sealed interface Operation {
         byte[] body,
         MediaType mediaType,
         WriteDeadline deadline) {
-      this(tag, precondition, idempotencyKey, id, body, mediaType, deadline, Requester.DEFAULT);
+      this(
+          tag,
+          precondition,
+          idempotencyKey,
+          id,
+          body,
+          mediaType,
+          IndexKeys.NONE,
+          deadline,
+          Requester.DEFAULT);
     }
 
     /** Creates a store without a deadline. */

@@ -1,12 +1,19 @@
 package com.vadelma.vault.shard.api;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's answer to an {@link Operation}. A version is the record's ETag. */
 public sealed interface Outcome {
   /** The record. The arrays are shared with the cache and must not be modified. */
-  record Found(long version, byte[] id, byte[] body, MediaType mediaType) implements Outcome {
+  record Found(long version, byte[] id, byte[] body, MediaType mediaType, IndexKeys indexKeys)
+      implements Outcome {
+    /** Creates a record without index keys. */
+    public Found(long version, byte[] id, byte[] body, MediaType mediaType) {
+      this(version, id, body, mediaType, IndexKeys.NONE);
+    }
+
     /** Creates a record without a media type. */
     public Found(long version, byte[] id, byte[] body) {
       this(version, id, body, MediaType.NONE);

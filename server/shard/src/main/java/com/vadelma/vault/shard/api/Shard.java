@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.api;
 
 import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import java.util.List;
@@ -33,6 +34,15 @@ public interface Shard extends LogStateMachine {
    * Fails if this replica does not lead or refuses operations.
    */
   CompletableFuture<TagListing> listTags(int partition);
+
+  /**
+   * Returns postings, including those of all stores acknowledged before the call. It completes
+   * on the shard thread, and fails only if the engine has no index.
+   */
+  default CompletableFuture<PostingListing> listPostings(PostingRequest request) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("only the oblivious engine has index keys"));
+  }
 
   CompletableFuture<ShardStatus> getStatus();
 

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 public record SplitEnvironment(
     BooleanSupplier isSettled, Supplier<List<Handover>> handovers, Transport transport) {
   /** The longest request or reply. */
-  public static final int MAX_MESSAGE_BYTES = Operation.MAX_BODY_BYTES + 4096;
+  public static final int MAX_MESSAGE_BYTES = Operation.MAX_BODY_BYTES + 8192;
 
   /** The environment of an initial shard that never splits. */
   public static final SplitEnvironment NONE =
