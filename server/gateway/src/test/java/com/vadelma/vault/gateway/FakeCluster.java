@@ -17,7 +17,10 @@ import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.deployment.SettingsOverrides;
 import java.io.IOException;
+import java.util.Map;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -53,7 +56,12 @@ final class FakeCluster implements AutoCloseable {
   private long term;
 
   FakeCluster(Path directory) throws IOException, GeneralSecurityException {
-    files = LocalCluster.open(directory, new LocalClusterOptions().setShardCount(1));
+    this(directory, ShardSettings.DEFAULT.engine());
+  }
+
+  FakeCluster(Path directory, ShardSettings.Engine engine) throws IOException, GeneralSecurityException {
+    var settings = new SettingsOverrides(Map.of("engine", engine));
+    files = LocalCluster.open(directory, new LocalClusterOptions().setShardCount(1).overrideSettings(settings));
     clientConfig = ClientConfig.readClusterFile(files.getClusterFile());
     sslContext = SSLContext.getInstance("TLS");
     sslContext.init(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.audit.AuditReader;
@@ -35,8 +36,13 @@ abstract class FakeClusterTestBase {
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws IOException, GeneralSecurityException {
-    cluster = new FakeCluster(directory);
+    cluster = new FakeCluster(directory, getEngine());
     cluster.waitUntilVoting();
+  }
+
+  /** Returns the engine that the gateways' settings name. The shard is a fake with either. */
+  ShardSettings.Engine getEngine() {
+    return ShardSettings.DEFAULT.engine();
   }
 
   @AfterEach

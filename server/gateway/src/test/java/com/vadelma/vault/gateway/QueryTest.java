@@ -7,6 +7,7 @@ import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.shard.api.Outcome;
 import java.io.IOException;
@@ -27,6 +28,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The fake shard lists every record that has keys, so each test also meets hash collisions. */
 class QueryTest extends FakeClusterTestBase {
   private static final String HEADER = "Vadelma-Index-Keys";
+
+  @Override
+  ShardSettings.Engine getEngine() {
+    return ShardSettings.Engine.OBLIVIOUS;
+  }
 
   @Test
   void headerIsStoredReturnedAndReplacedAtAnyGateway() throws IOException {

@@ -69,7 +69,7 @@ class BulkCommandsTest {
           text.getBytes(UTF_8),
           WriteOptions.UNCONDITIONAL
               .withMediaType("text/" + text)
-              .withIndexKeys(List.of("undo=" + text)));
+              .withIndexKeys(TestCluster.IS_OBLIVIOUS ? List.of("undo=" + text) : List.of()));
     }
   }
 
@@ -171,8 +171,10 @@ class BulkCommandsTest {
   }
 
   private void checkRestoredIndexKeys() {
+    if (TestCluster.IS_OBLIVIOUS) {
     assertThat(cluster.client.query("undo=original"))
         .containsOnlyKeys("undo/replaced", "undo/deleted", "undo/erased-meanwhile");
+    }
   }
 
   private void checkOpenSslDecrypts(Path backup) throws IOException {

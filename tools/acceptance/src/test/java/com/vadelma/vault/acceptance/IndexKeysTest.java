@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
+@ObliviousEngineOnly
 @ExtendWith(SharedCluster.class)
 class IndexKeysTest {
   private static final String MARKER = "MarkerOfAnIndexKey";

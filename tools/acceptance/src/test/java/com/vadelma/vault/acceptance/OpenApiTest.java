@@ -124,10 +124,7 @@ class OpenApiTest {
   }
 
   private void callRecordOperations() throws IOException {
-    ApiRequest store =
-        ApiRequest.of("PUT", RECORD)
-            .withBody(new byte[10])
-            .withHeader("Vadelma-Index-Keys", "\"openapi\"");
+    ApiRequest store = ApiRequest.of("PUT", RECORD).withBody(new byte[10]);
     assertResponse(201, store.withHeader("Idempotency-Key", "openapi"));
     assertResponse(422, store.withHeader("Idempotency-Key", "openapi").withBody(new byte[11]));
     String etag = assertResponse(200, store).getHeader("etag");
@@ -154,10 +151,12 @@ class OpenApiTest {
     assertResponse(
         200, batch.withBody(Json.toBytes(Map.of("ids", List.of("openapi", "openapi-absent")))));
     assertResponse(400, batch);
-    assertResponse(200, store);
+    int indexStatus = TestCluster.IS_OBLIVIOUS ? 200 : 400;
+    assertResponse(indexStatus, store.withHeader("Vadelma-Index-Keys", "\"openapi\""));
+    assertResponse(200, batch.withBody(Json.toBytes(Map.of("ids", List.of("openapi")))));
     ApiRequest query = ApiRequest.of("POST", "/v1/query");
-    assertResponse(200, query.withBody(Json.toBytes(Map.of("index_key", "openapi", "limit", 1))));
-    assertResponse(200, query.withBody(Json.toBytes(Map.of("index_key", "openapi"))));
+    assertResponse(indexStatus, query.withBody(Json.toBytes(Map.of("index_key", "openapi", "limit", 1))));
+    assertResponse(indexStatus, query.withBody(Json.toBytes(Map.of("index_key", "openapi"))));
     assertResponse(400, query);
     assertResponse(204, ApiRequest.of("DELETE", RECORD));
   }

@@ -104,7 +104,13 @@ public enum Invariant {
   NO_LEFTOVER_EXTENTS,
 
   /** The stored slots are bounded by the live data. */
-  SPACE_IS_BOUNDED;
+  SPACE_IS_BOUNDED,
+
+  /** A query returns each record that had the key from its first request to its last. */
+  QUERY_IS_COMPLETE,
+
+  /** A query returns no record twice, and none whose fetched version was stored without the key. */
+  QUERY_IS_EXACT;
 
   /** A broken invariant, which ends the run. */
   public static final class ViolatedException extends RuntimeException {

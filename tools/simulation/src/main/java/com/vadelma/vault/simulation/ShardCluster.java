@@ -67,6 +67,11 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
 
   protected abstract Workload createWorkload(String idPrefix);
 
+  /** Returns whether the engine has index keys and queries. */
+  protected boolean hasIndex() {
+    return false;
+  }
+
   /**
    * Returns a random label that decodes to an extent of this shard. A node has no keys, but about
    * one in 2^24 of its random labels is like this one.

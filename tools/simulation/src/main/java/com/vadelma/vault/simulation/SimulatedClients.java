@@ -2,6 +2,7 @@ package com.vadelma.vault.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,8 @@ public final class SimulatedClients {
   private final RecordLocator locator;
   private final Function<RecordTag, List<? extends ShardCluster<?>>> listShards;
   private final Map<String, Request> firstKeyedRequests = new HashMap<>();
+  private final QueryChecker queryChecker;
+  private final QueryClient queries;
   private boolean recording = true;
   private boolean running;
   private boolean delaysRepetitions;
@@ -57,17 +61,33 @@ public final class SimulatedClients {
     this(cluster, recorder, idPrefix, _ -> List.of(cluster));
   }
 
-  /** {@code listShards} gives the shards that a request tries in turn, until one owns its tag. */
-  public SimulatedClients(
+  SimulatedClients(
       ShardCluster<?> cluster,
       HistoryRecorder recorder,
       String idPrefix,
       Function<RecordTag, List<? extends ShardCluster<?>>> listShards) {
+    this(List.of(cluster), recorder, idPrefix, listShards);
+  }
+
+  /** {@code listShards} gives the shards that a request tries in turn, until one owns its tag. */
+  public SimulatedClients(
+      List<? extends ShardCluster<?>> shards,
+      HistoryRecorder recorder,
+      String idPrefix,
+      Function<RecordTag, List<? extends ShardCluster<?>>> listShards) {
     this.listShards = listShards;
-    this.cluster = cluster;
+    cluster = shards.getFirst();
     this.recorder = recorder;
     workload = cluster.createWorkload(idPrefix);
     locator = new RecordLocator(cluster.getKeyring());
+    queryChecker = new QueryChecker(idPrefix);
+    queries =
+        new QueryClient(
+            shards,
+            (fetch, callback) ->
+                submitOperation(
+                    fetch, listShards.apply(fetch.tag()), (_, outcome) -> callback.accept(outcome)),
+            queryChecker);
   }
 
   public List<String> getRecordIds() {
@@ -84,6 +104,9 @@ public final class SimulatedClients {
 
   public void startClients() {
     running = true;
+    if (cluster.hasIndex()) {
+      queries.startQueries();
+    }
     for (; activeClientCount < cluster.scenario.clientCount(); activeClientCount++) {
       sendAttempt(workload.drawRequest(), 1);
     }
@@ -92,12 +115,24 @@ public final class SimulatedClients {
   /** Stops the clients and runs the simulation until their calls have ended. */
   public void stopClients() {
     running = false;
+    queries.stopQueries();
     cluster.events.runUntil(2 * TIMEOUT_NANOS, () -> activeClientCount == 0);
   }
 
   /** Ends the records' history, because a recovery may take them back to earlier versions. */
   public void stopRecording() {
     recording = false;
+    queryChecker.onRecovery();
+  }
+
+  /** Runs the simulation until one more query is complete; returns false at the timeout. */
+  public boolean runQuery(long timeoutNanos) {
+    int initialCount = queries.getCompletedCount();
+    queries.startQueries();
+    boolean isComplete =
+        cluster.events.runUntil(timeoutNanos, () -> queries.getCompletedCount() > initialCount);
+    queries.stopQueries();
+    return isComplete;
   }
 
   /** Runs the simulation until every record is stored; returns false at the timeout. */
@@ -207,23 +242,36 @@ public final class SimulatedClients {
         TIMEOUT_NANOS,
         () -> attempt.finishAttempt(Answer.createFailure(Status.UNKNOWN, "timeout")));
     Operation operation = toOperation(request, deadline);
-    submitOperation(attempt, operation, listShards.apply(operation.tag()));
+    String recordId = request.invocation().recordId();
+    if (operation instanceof Operation.Delete) {
+      queryChecker.onDeleteSent(recordId);
+    }
+    submitOperation(
+        operation,
+        listShards.apply(operation.tag()),
+        (gateway, outcome) -> {
+          Invariant.ANSWERED_AT_MOST_ONCE.check(!attempt.answered, outcome::toString);
+          attempt.answered = true;
+          queryChecker.onAnswered(recordId, operation, outcome);
+          attempt.finishAttempt(toAnswer(gateway, outcome));
+        });
   }
 
+  /** {@code callback} also gets the name of the gateway that answered. */
   private static void submitOperation(
-      Attempt attempt, Operation operation, List<? extends ShardCluster<?>> shards) {
+      Operation operation,
+      List<? extends ShardCluster<?>> shards,
+      BiConsumer<String, Outcome> callback) {
     SimulatedReplica gateway = shards.getFirst().drawLeader();
     gateway.submitOperation(
         operation,
         outcome -> {
           if (shards.size() > 1
               && outcome.equals(new Outcome.Refused(Outcome.RefusalCause.WRONG_SHARD))) {
-            submitOperation(attempt, operation, shards.subList(1, shards.size()));
-            return;
+            submitOperation(operation, shards.subList(1, shards.size()), callback);
+          } else {
+            callback.accept(gateway.getName(), outcome);
           }
-          Invariant.ANSWERED_AT_MOST_ONCE.check(!attempt.answered, outcome::toString);
-          attempt.answered = true;
-          attempt.finishAttempt(toAnswer(gateway.getName(), outcome));
         });
   }
 
@@ -266,7 +314,8 @@ public final class SimulatedClients {
       case GET -> new Operation.Fetch(tag, precondition, false);
       case HEAD -> new Operation.Fetch(tag, precondition, true);
       case PUT ->
-          new Operation.Store(tag, precondition, key, id, request.body(), MediaType.NONE, deadline);
+          new Operation.Store(tag, precondition, key, id, request.body(), MediaType.NONE, deadline)
+              .withIndexKeys(cluster.hasIndex() ? queryChecker.selectKeys(invocation.recordId(), request.body()) : IndexKeys.NONE);
       case DELETE -> new Operation.Delete(tag, precondition, key, deadline);
     };
   }

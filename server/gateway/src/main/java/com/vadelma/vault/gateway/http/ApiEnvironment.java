@@ -36,7 +36,7 @@ public record ApiEnvironment(
       throw new ProblemException(
           Problem.UNSUPPORTED_INTERACTION,
           "Index keys, queries and FHIR searches need the oblivious engine, and this cluster has"
-              + " the paged one. Use ids, or convert the cluster; see 'vadelma upgrade --help'.");
+              + " the paged one. Use ids, or convert the cluster with 'vadelma upgrade convert'.");
     }
   }
 

@@ -2,11 +2,14 @@ package com.vadelma.vault.simulation.oblivious;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.PostingListing;
 import com.vadelma.vault.shard.api.Shard;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Wraps the interfaces of each replica. A control breaks the engine with one. */
@@ -29,6 +32,10 @@ interface EngineDecorator {
   /** Returns what the replica applies in place of a committed log entry. */
   default byte[] decorateLogEntry(byte[] logEntry, boolean isLeader) {
     return logEntry;
+  }
+
+  default CompletableFuture<PostingListing> listPostings(Shard shard, PostingRequest request) {
+    return shard.listPostings(request);
   }
 
   default void submitOperation(

@@ -129,6 +129,11 @@ final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
   }
 
   @Override
+  protected boolean hasIndex() {
+    return true;
+  }
+
+  @Override
   protected StorageSettings getStorageSettings() {
     return STORAGE_SETTINGS;
   }

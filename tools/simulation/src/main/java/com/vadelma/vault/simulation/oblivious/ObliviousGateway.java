@@ -8,6 +8,7 @@ import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.consensus.WarmState;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.EngineEnvironment;
 import com.vadelma.vault.engine.ObliviousShard;
@@ -20,6 +21,7 @@ import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.CacheMemory;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.PostingListing;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.simulation.Invariant;
 import com.vadelma.vault.simulation.SimulatedProcess;
@@ -186,6 +188,31 @@ final class ObliviousGateway implements SimulatedReplica {
               operation, outcome, cluster.events.getNowNanos());
           callback.accept(outcome);
         });
+  }
+
+  @Override
+  public void listPostings(PostingRequest request, Consumer<PostingListing> callback) {
+    Incarnation serving = current;
+    long arrivalEventNumber = cluster.events.getEventNumber();
+    // Continues in an event, since a dependent stage of the future would swallow a violation.
+    var _ =
+        cluster
+            .decorator
+            .listPostings(serving.shard(), request)
+            .thenAccept(
+                listing ->
+                    serving
+                        .process()
+                        .execute(
+                            () -> {
+                              checkAnswer(
+                                  serving.member(),
+                                  arrivalEventNumber,
+                                  listing.refusal() == null
+                                      ? new Outcome.NotFound()
+                                      : new Outcome.Refused(listing.refusal()));
+                              callback.accept(listing);
+                            }));
   }
 
   private void checkAnswer(

@@ -258,6 +258,7 @@ public final class ObliviousSimulation {
       checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "overwriting lost records");
     }
     checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
+    checkService(clients.runQuery(SERVICE_TIMEOUT_NANOS), "a query after the read-back");
     waitForPlannedJobs();
     checkReplicas();
   }
@@ -282,6 +283,7 @@ public final class ObliviousSimulation {
     }
     lyingNode.setLies(Set.of());
     checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "reading recovered records");
+    checkService(clients.runQuery(SERVICE_TIMEOUT_NANOS), "querying recovered records");
     clients = new SimulatedClients(cluster, recorder, "recovered-r");
     clients.startClients();
   }

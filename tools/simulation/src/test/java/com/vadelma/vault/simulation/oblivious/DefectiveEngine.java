@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.directory.Posting;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.codec.LogEntryCodec;
 import com.vadelma.vault.directory.commands.LogEntry;
@@ -16,12 +18,15 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.PostingListing;
 import com.vadelma.vault.shard.api.Shard;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Gives all replicas of one run one {@link Defect}. */
 final class DefectiveEngine implements EngineDecorator {
@@ -30,6 +35,7 @@ final class DefectiveEngine implements EngineDecorator {
   private final Defect defect;
   private final Map<Integer, Response.NodeState> statesByNodeId = new HashMap<>();
   private final Map<RecordTag, Outcome> earlierAnswers = new HashMap<>();
+  private final Map<Long, List<Posting>> firstPostings = new HashMap<>();
   private boolean isRepeatingPut;
   private boolean hasFetched;
 
@@ -193,6 +199,7 @@ final class DefectiveEngine implements EngineDecorator {
     Operation submitted =
         defect == Defect.IGNORES_IDEMPOTENCY_KEYS && operation instanceof Operation.Store store
             ? new Operation.Store(store.tag(), store.precondition(), null, store.id(), store.body())
+                .withIndexKeys(store.indexKeys())
             : operation;
     shard.submit(
         submitted,
@@ -203,6 +210,35 @@ final class DefectiveEngine implements EngineDecorator {
           }
         },
         scheduler.nanoTime());
+  }
+
+  @Override
+  public CompletableFuture<PostingListing> listPostings(Shard shard, PostingRequest request) {
+    return shard
+        .listPostings(request)
+        .thenApply(
+            listing ->
+                listing.refusal() == null
+                    ? new PostingListing(
+                        alterPostings(request, listing.postings()), listing.children(), null)
+                    : listing);
+  }
+
+  private List<Posting> alterPostings(PostingRequest request, List<Posting> postings) {
+    boolean isFirstPage = request.after().equals(Posting.START);
+    return switch (defect) {
+      case OMITS_POSTINGS ->
+          postings.stream().filter(posting -> posting.tag().high() % 8 != 0).toList();
+      case KEEPS_POSTINGS_OF_FIRST_LISTING ->
+          isFirstPage && postings.size() < request.limit()
+              ? firstPostings.computeIfAbsent(request.keyHash(), _ -> postings)
+              : postings;
+      case REPEATS_POSTING_AT_CURSOR ->
+          isFirstPage
+              ? postings
+              : Stream.concat(Stream.of(request.after()), postings.stream()).toList();
+      default -> postings;
+    };
   }
 
   private boolean isRefused(Operation operation) {

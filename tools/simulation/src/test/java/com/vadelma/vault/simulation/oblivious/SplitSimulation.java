@@ -83,7 +83,7 @@ final class SplitSimulation {
   }
 
   private SimulatedClients createClients(String idPrefix) {
-    return new SimulatedClients(root, recorder, idPrefix, cluster::listShards);
+    return new SimulatedClients(cluster.shards, recorder, idPrefix, cluster::listShards);
   }
 
   private void runSplit() throws IOException {
@@ -105,6 +105,7 @@ final class SplitSimulation {
     checkProgress(busyClients.repeatKeyedWrites(SERVICE_TIMEOUT_NANOS), "repeating writes");
     checkProgress(busyClients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "reading busy records");
     checkProgress(idleClients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "reading idle records");
+    checkProgress(idleClients.runQuery(SERVICE_TIMEOUT_NANOS), "querying idle records");
     cluster.checkRecordPlacement();
     for (ObliviousCluster shard : cluster.shards) {
       shard.gateways.forEach(
