@@ -9,18 +9,17 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.PemFiles;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
-import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.deployment.SettingsOverrides;
 import java.io.IOException;
-import java.util.Map;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -32,6 +31,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -59,9 +59,12 @@ final class FakeCluster implements AutoCloseable {
     this(directory, ShardSettings.DEFAULT.engine());
   }
 
-  FakeCluster(Path directory, ShardSettings.Engine engine) throws IOException, GeneralSecurityException {
+  FakeCluster(Path directory, ShardSettings.Engine engine)
+      throws IOException, GeneralSecurityException {
     var settings = new SettingsOverrides(Map.of("engine", engine));
-    files = LocalCluster.open(directory, new LocalClusterOptions().setShardCount(1).overrideSettings(settings));
+    files =
+        LocalCluster.open(
+            directory, new LocalClusterOptions().setShardCount(1).overrideSettings(settings));
     clientConfig = ClientConfig.readClusterFile(files.getClusterFile());
     sslContext = SSLContext.getInstance("TLS");
     sslContext.init(

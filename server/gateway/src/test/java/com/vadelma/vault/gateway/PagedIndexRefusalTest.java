@@ -20,8 +20,7 @@ class PagedIndexRefusalTest extends FakeClusterTestBase {
     long writeCount = cluster.store.countWrites();
     assertRefusal(
         cluster.send(cluster.createPut(1, "keyed", BODY).header("Vadelma-Index-Keys", "\"a\"")));
-    assertRefusal(
-        sendJson("PUT", "/v1/envelopes/keyed", "{'body_base64':'','index_keys':['a']}"));
+    assertRefusal(sendJson("PUT", "/v1/envelopes/keyed", "{'body_base64':'','index_keys':['a']}"));
     assertRefusal(sendJson("POST", "/v1/query", "{'index_key':'a'}"));
     assertThat(cluster.store.countWrites()).isEqualTo(writeCount);
     assertThat(

@@ -16,11 +16,12 @@ import org.junit.jupiter.api.Test;
 class DependencyTest {
   private static final String ROOT = "com.vadelma.vault.";
 
-  /** The classes of the package {@code directory} that both engines use. */
+  /** The classes of the package {@code directory} that the oblivious engine uses. */
   private static final Set<String> SHARED_CLASSES =
       Set.of(
           "Handover",
           "IdempotencyKey",
+          "IndexEntry",
           "Ownership",
           "Precondition",
           "RecordTag",

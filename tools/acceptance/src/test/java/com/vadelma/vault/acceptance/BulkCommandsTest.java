@@ -172,8 +172,8 @@ class BulkCommandsTest {
 
   private void checkRestoredIndexKeys() {
     if (TestCluster.IS_OBLIVIOUS) {
-    assertThat(cluster.client.query("undo=original"))
-        .containsOnlyKeys("undo/replaced", "undo/deleted", "undo/erased-meanwhile");
+      assertThat(cluster.client.query("undo=original"))
+          .containsOnlyKeys("undo/replaced", "undo/deleted", "undo/erased-meanwhile");
     }
   }
 

@@ -155,7 +155,8 @@ class OpenApiTest {
     assertResponse(indexStatus, store.withHeader("Vadelma-Index-Keys", "\"openapi\""));
     assertResponse(200, batch.withBody(Json.toBytes(Map.of("ids", List.of("openapi")))));
     ApiRequest query = ApiRequest.of("POST", "/v1/query");
-    assertResponse(indexStatus, query.withBody(Json.toBytes(Map.of("index_key", "openapi", "limit", 1))));
+    assertResponse(
+        indexStatus, query.withBody(Json.toBytes(Map.of("index_key", "openapi", "limit", 1))));
     assertResponse(indexStatus, query.withBody(Json.toBytes(Map.of("index_key", "openapi"))));
     assertResponse(400, query);
     assertResponse(204, ApiRequest.of("DELETE", RECORD));

@@ -315,7 +315,10 @@ public final class SimulatedClients {
       case HEAD -> new Operation.Fetch(tag, precondition, true);
       case PUT ->
           new Operation.Store(tag, precondition, key, id, request.body(), MediaType.NONE, deadline)
-              .withIndexKeys(cluster.hasIndex() ? queryChecker.selectKeys(invocation.recordId(), request.body()) : IndexKeys.NONE);
+              .withIndexKeys(
+                  cluster.hasIndex()
+                      ? queryChecker.selectKeys(invocation.recordId(), request.body())
+                      : IndexKeys.NONE);
       case DELETE -> new Operation.Delete(tag, precondition, key, deadline);
     };
   }

@@ -197,7 +197,11 @@ final class OperationCodec {
     return switch (readEnum(input, OUTCOME_KINDS)) {
       case FOUND ->
           new Outcome.Found(
-              input.readLong(), readBytes(input), body, readMediaType(input), input.isReadable() ? readIndexKeys(input) : IndexKeys.NONE);
+              input.readLong(),
+              readBytes(input),
+              body,
+              readMediaType(input),
+              input.isReadable() ? readIndexKeys(input) : IndexKeys.NONE);
       case METADATA ->
           new Outcome.Metadata(
               input.readLong(), input.readInt(), input.readBoolean() ? readMediaType(input) : null);

@@ -36,8 +36,8 @@ public interface Shard extends LogStateMachine {
   CompletableFuture<TagListing> listTags(int partition);
 
   /**
-   * Returns postings, including those of all stores acknowledged before the call. It completes
-   * on the shard thread, and fails only if the engine has no index.
+   * Returns postings, including those of all stores acknowledged before the call. It completes on
+   * the shard thread, and fails only if the engine has no index.
    */
   default CompletableFuture<PostingListing> listPostings(PostingRequest request) {
     return CompletableFuture.failedFuture(
