@@ -63,6 +63,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 ## Pages, the log and the shard
 
+- [The paged engine in its last state](paged-engine.md)
 - [Page format and page size](page-format.md)
 - [Fewer pages per operation](pages-per-operation.md)
 - [Rounds, pools and the sweep](rounds-and-pools.md)

@@ -66,7 +66,7 @@ forged shares, repair and recovery each have one implementation, over `ShareCode
 
 ### Counts
 
-`hospital`, by the method in `docs/operations/replica-sets.md`. A page here is a data or backup page, at all four
+`hospital`. A page here is a data or backup page, at all four
 providers.
 
 | k | Disk KB per operation | Network KB per operation | Disk KB per page | The code's minimum |

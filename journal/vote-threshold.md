@@ -3,6 +3,23 @@
 Log entries are ordered by (term, index). A *loss* is any event after which a member's log lacks an entry that it acknowledged: a wiped,
 restored or damaged disk. An unsynced entry was never acknowledged, so a power cut is no loss.
 
+## Procedure
+
+At each start, for each shard, a gateway:
+
+1. asks the other members for their term and their last log entry;
+2. waits for both others with 3 replicas, or for three of the four others and any known leader with 5. If no leader with a majority answers and a gateway
+   that may lead is silent, it also waits until the others have skipped a million terms, which it announces after 3 s;
+3. waits for all gateways if too many of those members have no Raft log, or a threshold above every reported log entry. Such a member
+   may have been removed, and any gateway may then hold the group's latest log entries;
+4. stores the greatest last log entry as its *threshold*, and takes the highest term as one in which it has already voted;
+5. neither votes for a candidate whose Raft log is below the threshold, nor stands for election while its own is.
+
+A replica that reopens, as after a full disk, does the same if its Raft log has become shorter.
+
+The threshold may be an uncommitted log entry that later disappears. If every gateway reports twice that its Raft log is below the threshold,
+the member lowers it to the greatest of those logs. A member that has detected a loss of log entries, or started without any, keeps a threshold that covers them.
+
 ## Claim
 
 Let the leader L commit the entry `e` in its own term with the majority Q. Ratis commits only what the leader has synced, so L is in Q.

@@ -22,7 +22,7 @@ would look incomplete, and its extent would be closed.
 
 ## Counts
 
-`hospital`, by the method in `docs/operations/replica-sets.md`:
+`hospital`:
 
 | KB per operation | Disk | Sent by gateways | Sent by providers | Sent in all |
 | --- | --- | --- | --- | --- |

@@ -227,6 +227,6 @@ final class SchemaResolver {
 
   private static SQLException createRefusal(String reason) {
     return new SQLException(
-        "refused, because " + reason + "; see Identity in docs/operations/storage.md");
+        "refused, because " + reason + "; see Identity in docs/operations/postgresql.md");
   }
 }
