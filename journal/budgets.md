@@ -14,7 +14,7 @@
 | [Pipelined appends](append-pipelining.md), and traces of a transfer | one, 32 vCPUs | 13 |
 | [Nodes that share a disk](shared-disk.md), and three runs of 120 s | one, 32 vCPUs | 48 |
 
-Together these took about 326 of the 360 minutes allowed after release 0.1.0, builds included.
+Together these took about 326 minutes, builds included.
 
 ## Separate machines
 
@@ -29,4 +29,4 @@ Together these took about 326 of the 360 minutes allowed after release 0.1.0, bu
 | [Sixteen shards in steady state](full-size-runs.md#sixteen-shards-in-steady-state), and a rehearsal | 215, with 376 cores | 340 |
 | The leakage suite, and 71,600 seeds on ab193ab6, of which [8 failed](bugs-found.md) | 28, with 112 cores | 72 |
 
-Of the 2,000 core-hours allowed after release 0.1.0, about 1,890 are used.
+Together these took about 1,890 core-hours.

@@ -1,7 +1,7 @@
 # The paged engine in its last state
 
 The paged engine was the only one of releases 0.1.0 to 0.4.0. It was frozen once [the oblivious engine was chosen](engine-options.md), because no setting
-brought its leakage to chance. This entry keeps its full description and its last figures. The other entries of [its section](README.md#pages-the-log-and-the-shard) have the options behind each mechanism.
+brought its leakage to chance. This entry keeps its full description and its last figures. [Other entries](README.md) have the options behind each mechanism.
 
 ## Mechanisms
 

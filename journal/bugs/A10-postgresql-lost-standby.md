@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model that compared the manual with the brief.
+A model that compared the manual with the requirements.
 
 ## Symptom
 
