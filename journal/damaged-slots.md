@@ -75,6 +75,8 @@ batches. On a full shard that is 64 batches or more, of 8 minutes each at 13,125
 | A returned slot was dropped after 14 of the present periods, but cycles keep the period for which their arrays were sized. After the period shrank, only a live slot was kept longer. | The drop step is fixed at the return: the later of 14 periods and the last deadline of those cycles. | Only the 14 periods at the return: the period may have shrunk just before. |
 | 8 of 1,811 seeds still had unreadable records 30 s after a provider restored its data. The second batch waited for 14 periods, at a quiet shard's 230 steps/s. | While a full batch blocks missing slots, a shard in use takes 256 write-only steps whenever no job is unfinished. With every episode withholding a provider, the read-back took at most 17.1 s in 43 cases. That run of 24 seeds ended early, since three at a time exhausted 5 GB of heap. A scripted quiet shard took 51 s without the steps. | Larger batches: 1 KB of memory per slot, and the seeds would no longer reach a second batch. A refresh per batch took 10 s, after the one that was running. Steps on an idle shard: a provider could cause them without end. |
 | Extents whose slots had all returned counted towards the limit, which [stopped a shard for good](bugs/N-returned-extents-stop-shard.md). | They count only towards the 2,048 handles. | To drop unreferenced returned slots early shows which were live. |
+| A shard with 20,000 blocks took four batches, and a refresh prevented their steps. | [Steps until a job is late, and larger batches on small shards](bugs/N-slow-batches-of-returned-slots.md). Twice the block count still leaves the seeds a second batch. | A repair of the closing provider per batch: its ten passes take longer than the steps on a small shard. |
+| An idle shard kept arrays for a second batch, or for corrections that exceeded a `Finish`. | [A refresh per batch, and padding for a partition's own slots](bugs/N-uncorrected-returned-slots.md) | A refresh whenever the damage has fallen: a provider could return one slot at a time. |
 
 A provider that restores its data less than one retry, which is up to 16 s, before the operator's command is not noticed.
 

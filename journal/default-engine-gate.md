@@ -4,7 +4,7 @@
 
 | Condition | State |
 | --- | --- |
-| 20,000 new seeds | **Missed.** 7,127 ran on twelve commits, which were seeds 100000 to 107126, and 12 failed. Eleven had four causes that are fixed, and seed 106029 [is open](untested-issues.md#the-oblivious-engine). A seed takes 7.5 CPU-seconds. |
+| 20,000 new seeds | **Missed.** 7,127 ran on twelve commits, which were seeds 100000 to 107126, and 12 failed. Eleven had four causes that are fixed, and seed 106029 [had a fifth](bugs/N-slow-batches-of-returned-slots.md). A seed takes 7.5 CPU-seconds. |
 | All fault scenarios and acceptance tests | Each has passed, [on several builds](acceptance-on-oblivious-engine.md). **No whole run was clean.** |
 | The 101 scripts of earlier bugs | [Met](cases-on-the-oblivious-engine.md), on two earlier builds: 96 unchanged, and five as adapted copies. |
 | Three independent testers | [Met](testers-of-the-oblivious-engine.md): 6.3 million operations, and no loss or wrong answer. None ran the last fixes, and all missed a loss that a seed found. |

@@ -18,7 +18,6 @@ These are known from reading, or from the simulation's counts:
 - A provider with six nodes, of which two are dead, takes no writes.
 - An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.
 - A provider that lists data that it no longer serves can lose a store that is evicted before rounds meet the loss.
-- Seed 106029 fails `MAKES_PROGRESS` on 8fce943b, repeatably: a record still gives `page_unreadable` 30 s after the faults, so it may be lost. After a recovery, one provider had withheld all slots during drains and changes of operator. It is not traced.
 - Two of six saturated windows on one machine had [0.016 and 0.04% of errors](one-machine-steady-state.md), whose cause was not recorded.
 - With many shards, [`disk_full` comes early](time-table-full-size.md#findings), at a projected 70% of the space. At full size it refused the end of the load.
 - Nothing moves arrays off [a slow node](time-table-full-size.md#findings).

@@ -13,4 +13,4 @@ An idle shard ran that job only for the erasure deadline or a key rotation. The 
 
 **A first fix** applied only while no slot of the shard was missing. `returnedSlotSurvivesTheLossOfEachNodeWhileAnotherSlotIsMissing` still lost the record.
 
-**What remains.** A period of use allows one such refresh. A later batch that returns to an idle shard stays in the backlog, if it lacks a piece, until the next request.
+**What remains.** A period of use allows [a fixed number](N-uncorrected-returned-slots.md) of such refreshes. A slot that returns after the last stays in the backlog, if it lacks a piece, until the next request.

@@ -79,7 +79,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
         new Rounds(context, proposer, cache, records.getMissedBlocks(), reader, log, jobs, damage);
     clock = new RoundClock(context, barrier, proposer, storage, log, rounds);
     refill = new Refill(context, storage, environment.refillThreads(), permutations, damage);
-    refreshes = new RefreshScheduler(context, proposer, storage, log, clock::isInUse);
+    refreshes = new RefreshScheduler(context, proposer, storage, log, damage, clock::isInUse);
     monitor = new EngineMonitor(context, cache, rounds, refill);
   }
 

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.commands.Command;
+import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.extents.LogExtent;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.Operation;
@@ -18,6 +20,8 @@ import com.vadelma.vault.storage.memory.MemoryNode;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -161,14 +165,12 @@ class ProviderLossTest {
     long missingCount = getDamage().countSlots(SlotState.MISSING);
 
     listNodes(provider).forEach(node -> node.setMissingItems(_ -> false));
-    runRoundsUntil(() -> getDamage().countSlots(SlotState.RETURNED) >= 16_384);
+    runRoundsUntil(() -> getDamage().countSlots(SlotState.RETURNED) >= computeBatchSlotCount());
     assertThat(getDamage().countSlots(SlotState.RETURNED)).isLessThan(missingCount);
     assertThat(abandonMissingSlots()).isCompletedExceptionally();
     attemptAbandonmentPeriodically();
     fixture.restartFromCheckpoint();
-    // The load leaves three batches of slots or, with one more retained log extent, four.
-    int extraBatchCount = missingCount > 3 * 16_384 ? 1 : 0;
-    runRoundsUntil(() -> getDamage().listExtents().isEmpty(), 180 + 60 * extraBatchCount);
+    runRoundsUntil(() -> getDamage().listExtents().isEmpty());
 
     fixture.restartFromCheckpoint();
     fixture.checkAllRecords();
@@ -185,7 +187,7 @@ class ProviderLossTest {
       fixture.submit(createFetch(-1));
       fixture.scheduler.advanceTime(Duration.ofSeconds(1));
     }
-    assertThat(getDamage().countSlots(SlotState.MISSING)).isGreaterThan(16_384);
+    assertThat(getDamage().countSlots(SlotState.MISSING)).isGreaterThan(computeBatchSlotCount());
     listNodes(0).forEach(node -> node.setMissingItems(_ -> false));
     runRoundsUntil(() -> getDamage().countSlots(SlotState.RETURNED) > 0);
     long startNanos = fixture.scheduler.nanoTime();
@@ -195,6 +197,86 @@ class ProviderLossTest {
     assertThat(Duration.ofNanos(fixture.scheduler.nanoTime() - startNanos))
         .isLessThan(Duration.ofSeconds(30));
     fixture.checkAllRecords();
+  }
+
+  /** A refresh always has an unfinished job, which must not prevent the steps that end a batch. */
+  @Test
+  void refreshDoesNotPreventTheStepsThatEndABatch() {
+    withholdClosingSharesFromARefresh();
+    startRefresh();
+    listNodes(0).forEach(node -> node.setMissingItems(_ -> false));
+    // A new leader retries the missing slots at once.
+    fixture.restartFromCheckpoint();
+    fixture.submit(createFetch(-1));
+    fixture.runUntil(() -> getDamage().countSlots(SlotState.RETURNED) >= computeBatchSlotCount());
+    long startStep = fixture.shard.getDirectory().getStepCount();
+
+    fixture.scheduler.advanceTime(Duration.ofMillis(500));
+
+    assertThat(fixture.shard.getDirectory().isRefreshing()).isTrue();
+    assertThat(fixture.shard.getDirectory().getStepCount() - startStep)
+        .isGreaterThan(fixture.shard.getDirectory().getEvictionPeriod());
+  }
+
+  @Test
+  void idleShardCorrectsEveryBatchAndReleasesTheOldKey() {
+    withholdClosingSharesFromARefresh();
+    fixture.scheduler.advanceTime(Duration.ofSeconds(12));
+    assertThat(getDamage().countSlots(SlotState.MISSING))
+        .isBetween(computeBatchSlotCount() + 1, 2 * computeBatchSlotCount());
+
+    listNodes(0).forEach(node -> node.setMissingItems(_ -> false));
+    fixture.scheduler.advanceTime(Duration.ofMinutes(2));
+
+    assertThat(getDamage().listExtents()).isEmpty();
+    assertThat(fixture.shard.getDirectory().getOldestKeyGeneration())
+        .isEqualTo(fixture.keyring.getCurrentGeneration());
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
+  /** The blocks that lack these slots are all in one partition, so one job has all corrections. */
+  @Test
+  void oneRefreshCorrectsAllSlotsOfOneClosingArray() {
+    fixture.storeRecords(0, RECORD_COUNT, 1);
+    startRefresh();
+    runRoundsUntil(() -> !fixture.shard.getDirectory().isRefreshing());
+    fixture.scheduler.advanceTime(Duration.ofSeconds(12));
+    var arrays = new ArrayList<StoredArray>();
+    fixture.shard.getDirectory().forEachArray(arrays::add);
+    arrays.removeIf(array -> array.provider() != 0);
+    StoredArray largest = Collections.max(arrays, Comparator.comparing(StoredArray::slotCount));
+    var forger = new SlotForger(fixture);
+    for (int rank = 0; rank < largest.slotCount(); rank++) {
+      forger.forgeSlot(SlotId.forArray(largest, rank));
+    }
+    fixture.keyring = fixture.keyring.addGeneration(new SecureRandom());
+    fixture.scheduler.advanceTime(Duration.ofSeconds(30));
+    assertThat(getDamage().getIncompleteBlockCount()).isGreaterThan(RECORD_COUNT / 4);
+
+    forger.returnAllSlots();
+    fixture.runUntil(() -> fixture.shard.getDirectory().isRefreshing());
+    fixture.runUntil(() -> !fixture.shard.getDirectory().isRefreshing());
+
+    assertThat(getDamage().listExtents()).isEmpty();
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
+  private void withholdClosingSharesFromARefresh() {
+    fixture.storeRecords(0, 3 * RECORD_COUNT, 1);
+    listNodes(0).forEach(node -> node.setMissingItems(Set.copyOf(node.listItems())::contains));
+    startRefresh();
+    runRoundsUntil(() -> !fixture.shard.getDirectory().isRefreshing());
+  }
+
+  private void startRefresh() {
+    fixture.keyring = fixture.keyring.addGeneration(new SecureRandom());
+    runRoundsUntil(() -> fixture.shard.getDirectory().isRefreshing());
+  }
+
+  private long computeBatchSlotCount() {
+    return 2L * fixture.shard.getDirectory().getPublicBlockCount();
   }
 
   /** The attempts also fall between two batches, and into the start of a new leader. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -61,6 +62,18 @@ public final class ArrayTable {
     streamArrays()
         .filter(SlotArray::isFinished)
         .forEach(array -> action.accept(array.getStoredArray()));
+  }
+
+  /** Returns the current and retired closing arrays that share a bucket with the given range. */
+  public List<StoredArray> listClosingArrays(int firstBucket, int bucketCount) {
+    return streamArrays()
+        .filter(array -> array.isFinished() && array.getTier() <= Addresses.TOP_LEVEL)
+        .filter(
+            array ->
+                array.getFirstBucket() < firstBucket + bucketCount
+                    && firstBucket < array.getFirstBucket() + array.getBucketCount())
+        .map(SlotArray::getStoredArray)
+        .toList();
   }
 
   /** Adds the output of a job, whose first ranks will hold the shares of {@code owners}. */

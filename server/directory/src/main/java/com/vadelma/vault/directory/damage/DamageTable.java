@@ -93,12 +93,17 @@ public final class DamageTable {
         && listParts(counter).stream().anyMatch(damage -> damage.isSuperseded);
   }
 
+  /** Returns the returned slots of the extent with {@code counter}. */
+  public int countReturnedSlots(long counter) {
+    return listParts(counter).stream().mapToInt(damage -> damage.getCount(RETURNED)).sum();
+  }
+
   /**
    * Returns whether the extent with {@code counter} has returned slots. Blocks may still need it,
    * until steps or a refresh end that.
    */
   public boolean isKeptForReturnedSlots(long counter) {
-    return listParts(counter).stream().anyMatch(damage -> damage.getCount(RETURNED) > 0);
+    return countReturnedSlots(counter) > 0;
   }
 
   public int countKeptExtents() {

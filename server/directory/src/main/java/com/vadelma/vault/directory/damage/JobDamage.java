@@ -20,7 +20,7 @@ public record JobDamage(
   public static final JobDamage EMPTY = new JobDamage(List.of(), 0, List.of(), List.of());
 
   /** Keeps a finish below 1 MiB. */
-  public static final int MAX_PADDED_COUNT = 16_384;
+  public static final int MAX_PADDED_COUNT = 32_768;
 
   public JobDamage {
     zeroedRanks = List.copyOf(zeroedRanks);

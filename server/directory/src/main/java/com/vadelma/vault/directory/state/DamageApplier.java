@@ -177,11 +177,16 @@ final class DamageApplier {
         Math.min(
             tables.damage.computeMaxReturnedReferenceCount(),
             REFERENCES_PER_BLOCK * tables.sizes.getBlockCount());
-    // Blocks have independent buckets, so the bound on an array's blocks holds for references too.
-    int bucketCount =
-        tables.jobs.listOutputArrays(jobId).stream().mapToInt(SlotArray::getBucketCount).sum();
+    List<SlotArray> outputs = tables.jobs.listOutputArrays(jobId);
+    int bucketCount = outputs.stream().mapToInt(SlotArray::getBucketCount).sum();
+    // A block whose closing share a job could not read stays in that partition until its next step.
+    int unmovedCount =
+        tables.arrays.listClosingArrays(outputs.getFirst().getFirstBucket(), bucketCount).stream()
+            .mapToInt(array -> tables.damage.countReturnedSlots(array.name().counter()))
+            .sum();
+    // Other blocks have independent buckets, so the bound on an array's blocks holds for them.
     return Math.min(
         JobDamage.MAX_PADDED_COUNT,
-        PublicSizes.computeSlotCount(bucketCount, evictedCount + correctedCount));
+        unmovedCount + PublicSizes.computeSlotCount(bucketCount, evictedCount + correctedCount));
   }
 }

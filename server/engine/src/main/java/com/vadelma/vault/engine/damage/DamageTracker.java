@@ -45,6 +45,11 @@ public final class DamageTracker {
 
   private static final int MIN_RETURNED_SLOTS = 16_384;
 
+  /** A provider has up to four slots per block, so a small shard's loss takes two batches. */
+  private static final int SMALL_SHARD_SLOTS_PER_BLOCK = 2;
+
+  private static final int MAX_SMALL_SHARD_SLOTS = 65_536;
+
   /** Corrections then take a third of the memory of a cache for 5% of the records. */
   private static final int BLOCKS_PER_RETURNED_SLOT = 64;
 
@@ -180,8 +185,23 @@ public final class DamageTracker {
   }
 
   private boolean hasRoomForCorrection() {
-    return correctionsBySlot.size()
-        < Math.max(MIN_RETURNED_SLOTS, directory.getPublicBlockCount() / BLOCKS_PER_RETURNED_SLOT);
+    return correctionsBySlot.size() < computeBatchSlotCount();
+  }
+
+  /** Returns the batches in which all missing and returned slots would be corrected. */
+  public long countBatches() {
+    DamageView damage = directory.getDamage();
+    return Math.ceilDiv(
+        damage.countSlots(SlotState.MISSING) + damage.countSlots(SlotState.RETURNED),
+        computeBatchSlotCount());
+  }
+
+  private long computeBatchSlotCount() {
+    long blockCount = directory.getPublicBlockCount();
+    int smallShardCount =
+        Math.clamp(
+            SMALL_SHARD_SLOTS_PER_BLOCK * blockCount, MIN_RETURNED_SLOTS, MAX_SMALL_SHARD_SLOTS);
+    return Math.max(smallShardCount, blockCount / BLOCKS_PER_RETURNED_SLOT);
   }
 
   /**

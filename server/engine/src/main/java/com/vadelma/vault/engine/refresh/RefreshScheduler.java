@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.damage.SlotState;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
+import com.vadelma.vault.engine.damage.DamageTracker;
 import com.vadelma.vault.engine.log.WriteAheadLog;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.storage.ShardStorage;
@@ -39,19 +40,28 @@ public final class RefreshScheduler {
   /** How long N must be unchanged, so that one refresh follows a bulk delete instead of several. */
   private static final long STABLE_SIZE_NANOS = SECONDS.toNanos(5);
 
+  /** For slots that return during a refresh, and for corrections that exceed a job's finish. */
+  private static final int SPARE_RELEASE_COUNT = 2;
+
+  private static final long UNSET = -1;
+
   private final LeaderContext context;
   private final ShardDirectory directory;
   private final Proposer proposer;
   private final ShardStorage storage;
   private final WriteAheadLog log;
+  private final DamageTracker damage;
   private final BooleanSupplier isInUse;
   private final RepairSelector repairs;
   private boolean isProposed;
   private int publicBlockCount;
   private long resizeNanos;
 
-  /** Allows one refresh for returned slots per period of use, since a provider causes them. */
-  private boolean mayReleaseKeptExtents = true;
+  /**
+   * The refreshes for returned slots that remain until the next request, or {@link #UNSET} before
+   * the first. A provider causes them, so their number is fixed then.
+   */
+  private long remainingReleaseCount = UNSET;
 
   // As of the start of this leader's last refresh.
   private long refreshedCounter = -1;
@@ -64,11 +74,13 @@ public final class RefreshScheduler {
       Proposer proposer,
       ShardStorage storage,
       WriteAheadLog log,
+      DamageTracker damage,
       BooleanSupplier isInUse) {
     this.context = context;
     this.proposer = proposer;
     this.storage = storage;
     this.log = log;
+    this.damage = damage;
     this.isInUse = isInUse;
     directory = context.directory;
     repairs = storage.createRepairSelector();
@@ -80,7 +92,9 @@ public final class RefreshScheduler {
 
   private void startDueRefresh() {
     repairs.scanExtents();
-    mayReleaseKeptExtents |= isInUse.getAsBoolean();
+    if (isInUse.getAsBoolean()) {
+      remainingReleaseCount = UNSET;
+    }
     if (directory.getPublicBlockCount() != publicBlockCount) {
       publicBlockCount = directory.getPublicBlockCount();
       resizeNanos = context.nanoTime();
@@ -96,8 +110,11 @@ public final class RefreshScheduler {
       proposeRefresh("the erasure deadline");
     } else if (isKeyOutdated()) {
       proposeRefresh("a new key generation");
-    } else if (mayReleaseKeptExtents && isBlockedByReturnedSlot()) {
-      mayReleaseKeptExtents = false;
+    } else if (remainingReleaseCount != 0 && isBlockedByReturnedSlot()) {
+      if (remainingReleaseCount == UNSET) {
+        remainingReleaseCount = damage.countBatches() + SPARE_RELEASE_COUNT;
+      }
+      remainingReleaseCount--;
       proposeRefresh("damaged slots that have returned");
     } else {
       long lackingNanos = isInUse.getAsBoolean() ? BUSY_LACKING_NANOS : IDLE_LACKING_NANOS;
