@@ -123,6 +123,7 @@ The scripts set a cache of 1 MiB, and this engine's has at least 4 MiB. With 2,0
 - **A short read outage becomes lasting damage.** In `transient_read_errors_…`, the nodes' listings omitted the unreadable shares, and the idle shard began a repair while all three copies were unreadable. Every record stayed readable,
   but 15 extents were still kept for damaged slots a minute later, which delays an erasure. The original showed the same, with 27 extents.
   More than one [batch](damaged-slots.md) of such slots would leave records unreadable meanwhile. One run of the copy with 20,000 records did not reach that: all were intact, and no extent was kept at its end.
+  [Two causes of such kept extents](bugs/N-uncorrected-returned-slots.md) were fixed later, and `ProviderLossTest` now has this scenario. The script was not run again.
 
 ## The faults of `import`, the FHIR interface and Ratis
 

@@ -11,6 +11,7 @@ import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.storage.memory.MemoryProviders;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -48,6 +49,19 @@ class LeaderChurnTest {
 
     assertThat(listStoredExtents()).doesNotContainAnyElementsOf(earlierExtents);
     fixture.checkAllRecords();
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-short-leaders-delay-erasure", message = "extents after the deadline")
+  void erasureMeetsItsDeadlineAlthoughEachLeaderLastsUnderASecond() {
+    fixture.storeRecords(0, 300, 1);
+    List<Label> earlierExtents = listStoredExtents();
+
+    runColdLeaders(25, Duration.ofMillis(800), () -> {});
+
+    assertThat(listStoredExtents())
+        .as("extents after the deadline")
+        .doesNotContainAnyElementsOf(earlierExtents);
   }
 
   /** Makes every refill and job wait. Stores and rounds go on. */

@@ -17,6 +17,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.storage.memory.MemoryNode;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -153,6 +154,25 @@ class ProviderLossTest {
     fixture.checkAllRecords();
   }
 
+  /** Rounds read an array's last dummy slots, and evictions bind its first ones. */
+  @Test
+  @ExpectedFailure(issue = "N-pads-in-unnoticed-loss", message = "records stored after the loss")
+  void recordsThatAreStoredAfterAnUnnoticedLossAreSafe() {
+    fixture.storeRecords(0, 10, 1);
+    var forger = new SlotForger(fixture);
+    for (StoredArray array : getDamage().listBindableArrays()) {
+      for (int rank = 0; array.provider() == 1 && rank < array.slotCount() / 4; rank++) {
+        forger.forgeSlot(SlotId.forArray(array, rank));
+      }
+    }
+    fixture.expectedBodies.clear();
+
+    fixture.storeRecords(RECORD_COUNT, 100, 2);
+
+    flushCache();
+    assertThat(listUnreadableIds()).as("unreadable records stored after the loss").isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void allRecordsAreReadableAgainWhenTheProviderRestoresItsData(int provider) {
@@ -231,6 +251,24 @@ class ProviderLossTest {
     assertThat(getDamage().listExtents()).isEmpty();
     assertThat(fixture.shard.getDirectory().getOldestKeyGeneration())
         .isEqualTo(fixture.keyring.getCurrentGeneration());
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void idleShardKeepsNoExtentAfterReadErrorsDuringARepair(int provider) {
+    fixture.storeRecords(0, RECORD_COUNT, 1);
+    fixture.scheduler.advanceTime(Duration.ofSeconds(12));
+    listNodes(provider).getFirst().restart(false);
+    listNodes(provider)
+        .forEach(node -> node.setMissingItems(Set.copyOf(node.listItems())::contains));
+    fixture.runUntil(() -> getDamage().countKeptExtents() > 4);
+
+    listNodes(provider).forEach(node -> node.setMissingItems(_ -> false));
+    fixture.scheduler.advanceTime(Duration.ofMinutes(1));
+
+    assertThat(getDamage().listExtents()).isEmpty();
     fixture.restartFromCheckpoint();
     fixture.checkAllRecords();
   }

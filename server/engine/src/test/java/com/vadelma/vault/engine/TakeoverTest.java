@@ -93,6 +93,25 @@ class TakeoverTest {
     assertThat(fixture.shard.getDirectory().getJobs()).as("later jobs").isNotEmpty();
   }
 
+  /** The pacer starts a second job later, so only a single one has a fixed time. */
+  @Test
+  void catchUpEndsWithin100MillisecondsOfTheEndOfItsOnlyJob() {
+    fixture.runUntil(() -> fixture.shard.getDirectory().getJobs().isEmpty());
+    fixture.runUntil(() -> fixture.shard.getDirectory().getJobs().size() == 1);
+    fixture.jobNanos = Duration.ofMillis(500).toNanos();
+    fixture.restartFromCheckpoint();
+    fixture.submit(createFetch(0));
+    fixture.runUntil(() -> fixture.shard.getWarmState().getMark().step() > 0);
+    assertThat(fixture.shard.getDirectory().getJobs()).hasSize(1);
+
+    fixture.scheduler.advanceTime(Duration.ofMillis(400));
+    assertThat(fixture.shard.getWarmState().isCatchingUp()).isTrue();
+
+    fixture.scheduler.advanceTime(Duration.ofMillis(200));
+    assertThat(fixture.shard.getWarmState().isCatchingUp()).isFalse();
+    assertThat(fixture.shard.getDirectory().getJobs()).as("later jobs").isNotEmpty();
+  }
+
   /** Queues all puts on one link, except log batches, which have their own connections. */
   private void limitPutRate(double bytesPerSecond) {
     long[] idleNanos = {0};

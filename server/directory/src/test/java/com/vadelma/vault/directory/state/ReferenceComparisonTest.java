@@ -56,7 +56,7 @@ class ReferenceComparisonTest {
     assertThat(directory.getPublicBlockCount()).isLessThan(3000);
     assertThat(countCurrentSlots()).isLessThan(peakSlotCount / 2);
     assertThat(directory.getOverflowCount()).isZero();
-    assertThat(reference.missCount).isGreaterThan(20_000);
+    assertThat(reference.missCount).isGreaterThan(30_000);
   }
 
   /** Leaves out the log and the retired arrays, which follow the traffic and any refresh. */

@@ -49,7 +49,7 @@ final class RunPlan {
     switch (size) {
       case SMALL -> {
         plan.addRun(LINKING, 20_000, List.of(1000, 6000), 14_000, null);
-        plan.addRun(FAULTY_LINKING, 20_000, List.of(1000), 12_000, null);
+        plan.addRun(FAULTY_LINKING, 20_000, List.of(1000), 28_800, null);
         plan.addRun(CHARTS, 20_000, List.of(100), 600, null);
         plan.addRun(SHARDED_CHARTS, 20_000, List.of(100), 120, null);
         plan.addFixedRuns();
