@@ -61,7 +61,7 @@ The first case that applies:
 2. The test already has a limit that holds at every load: use it.
 3. A row of the small suite, which must not fail by noise: twice the greatest of 12 runs.
 4. Otherwise no regression: the greatest figure for that test and workload, at any load, plus four standard errors, rounded to 0.01.
-   Figures are from the release's docs/concepts/security.md. Its busy cluster was overloaded, so busy rows also count one virtual run at 100 operations
+   Figures are from the release's security page. Its busy cluster was overloaded, so busy rows also count one virtual run at 100 operations
    per round. The standard error counts at most 4,000 guesses, because guesses of one round are correlated.
 
 | Rows | Count | Case | Basis | Limit |

@@ -1,6 +1,6 @@
 # Shards of full size on separate machines
 
-[docs/concepts/scaling.md](../docs/concepts/scaling.md) has the machines and the final figures. Pairs are the fetch / store p99 in ms. Steal time
+[paged-engine.md](paged-engine.md#scaling-and-sizing) has the machines and the final figures. Pairs are the fetch / store p99 in ms. Steal time
 moved a p99 by 30 ms within minutes, which is more than most changes did, so single runs here establish no gain.
 
 ## One shard at 13,125/s

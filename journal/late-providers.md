@@ -49,7 +49,7 @@ chooses how long it waits.
 | --- | --- |
 | No early pages | Four times the slow stores, which misses the goal above. |
 | Write every store of a late round again, closing elsewhere | Not built. The provider could then force its share to be a pad, and each late round is written twice. |
-| State it in `docs/concepts/security.md` | Chosen at first. |
+| State it in the security page | Chosen at first. |
 | No early pages if the late provider has a spare node | Chosen; see below. |
 
 ## The cost of waiting for all four

@@ -1,6 +1,6 @@
 # Runs on one machine
 
-[docs/concepts/performance.md](../docs/concepts/performance.md) has the machine, the commands and the current figures. This page has all the runs.
+[paged-engine.md](paged-engine.md#performance-on-one-machine) has the machine, the commands and the last figures. This page has all the runs.
 Each comparison had its own host. Pairs are fetch / store, and steal is the mean number of cores that the hypervisor withheld.
 
 ## Commit 16c06d7

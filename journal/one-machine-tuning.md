@@ -3,7 +3,7 @@
 ## Problem
 
 The goal is 66,000 `hospital` operations/s within 25 ms. It was not reached. All runs used the layout of
-[performance.md](../docs/concepts/performance.md), windows of 3 to 6 s, and builds from during the work on 0.3.0. Most were before steady state.
+[paged-engine.md](paged-engine.md#performance-on-one-machine), windows of 3 to 6 s, and builds from during the work on 0.3.0. Most were before steady state.
 
 ## Profile
 

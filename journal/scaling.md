@@ -1,6 +1,6 @@
 # Scaling out
 
-[docs/concepts/scaling.md](../docs/concepts/scaling.md) has the machines and the latest figures. This page has every run, what
+[paged-engine.md](paged-engine.md#scaling-and-sizing) has the machines and the latest figures. This page has every run, what
 changed because of them, and what was not run. Every figure here is one run, and most are
 20 to 30 s long. Latencies are the fetch / store p99 in ms.
 
