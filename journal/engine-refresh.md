@@ -3,7 +3,7 @@
 ## The problem
 
 Scheduled jobs follow steps, so a shard without requests rewrites nothing. Erasure, the retirement of a key, repair and drains all need extents to be rewritten anyway.
-They share one mechanism, the refresh. The tests named here run the production classes in virtual time, except one on real processes. No refresh of a full shard has been timed.
+They share one mechanism, the refresh. The tests named here run the production classes in virtual time, except one on real processes.
 
 ## When a deletion counts as erased
 
@@ -28,6 +28,27 @@ A round with reading steps counts as a client's command, because its eviction us
 - A node that loses its pieces every 5 s gets four prompt repairs. A spare then replaces it, or the delay doubles from 4 s.
 - An array with a damaged slot outlives every refresh. So a leader selects no extent twice, and starts no second refresh for one key generation or without a client's command.
 - Closing the log fails the batches that are on their way, and their stores wait for a new extent's pads. That happens once per refresh or repair.
+
+## The speed of a repair
+
+[On a full shard](one-shard-gate.md#faults) a repair replaced one extent a second. It ran one job at a time, at the rate that the pacer had set for the scheduled jobs. The target is 10 minutes at half of the peak load.
+
+`FullShardRepairTest` runs the real directory and scheduler of 9.7 million blocks in virtual time, and replaces all 84 GB. Jobs are a model: each writes at most 150 MB/s, reads twice as fast, and takes 50 ms more.
+The slow machines have 80 MB/s per job and 150 for all jobs. Each row adds to those above it, and times are seconds.
+
+| Design | Half of the peak load | Idle | Peak load | Half, on slow machines | Rounds that wait there |
+| --- | --- | --- | --- | --- | --- |
+| One job, at the scheduled jobs' rate | 7,294 | 4,018 | 3,525 | 7,306 | 0 |
+| The rate also covers the repair's bytes in 300 s | 1,080 | 1,066 | 1,181 | 2,167 | 0 |
+| Always eight jobs | 389 | 321 | 484 | 1,415 | **739** |
+| **As many jobs as finish within a quarter of the lag** | 390 | 324 | 495 | 1,456 | 0 |
+
+The model's first row is far above the 30 minutes that the cluster suggested. That figure extrapolated the first six minutes, with smaller pad arrays and more steps.
+
+- The added rate follows the bytes that the repair replaces. So a repair of a few arrays runs as before, and so does any repair of a small shard.
+- A whole refresh gets that rate only while the shard has no requests. It is not urgent, and would start on all shards together.
+- A new leader does not know why an inherited refresh began, and treats it as urgent.
+- A level 0 pass starts only after all earlier jobs of the refresh have finished. Otherwise it would not release their inputs, and an idle shard would keep them beyond the erasure deadline.
 
 ## The limit on growth
 

@@ -104,6 +104,17 @@ After the kill, the new leader had 1.2 to 1.6 of its 8 cores idle, and its JIT c
 So the replay costs 270 ns per byte, where 100 was calculated. With checkpoints after 64 MiB it takes up to 18 s, and a restart 28 to 46 s; that is calculated.
 To stay under 30 s, a full shard needs a checkpoint about every 30 s, or a faster replay together with a smaller refill. Neither was built, since the effect of frequent checkpoints on the p99 is not measured.
 
+### The restart at full size
+
+The logs of [that run](time-table-full-size.md), in which the last refill ended after 134 s, show two causes that one shard cannot have.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The gateways that loaded their checkpoints first won all their elections. The preferred leader's head start was 0.6 s, and loads differ by seconds. | Gateways that began one refill took 15 to 35 s. One with two took 41 and 43 s, one with three 43 to 51 s, and another with three had finished none after 57 s. | The other members wait while the preferred leader is running and could win (`CandidacyDelay`). |
+| A refill's own traffic made its leader slower than members that had finished theirs. | Four shards moved in the middle of a refill, for round trips of 192 to 776 ms, and began again. Those were the last to end. | For its first 60 s, such a leader moves to a cold member only for a fault. |
+
+A transfer right after the election was rejected: Ratis allows none before the log has been replayed, and by then the preferred leader may be 10 s behind.
+
 ### Slow gateways
 
 The independent scripts for a leader's slow disk, its packet loss, another credential's attachments and imports, and a failed transfer each passed once on this engine, and so did their controls.

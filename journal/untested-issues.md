@@ -15,11 +15,9 @@ These are known from reading the code, and none was reproduced.
 These are known from reading, or from the simulation's counts:
 
 - The size of a job's log entry can show in the backup that its evicted blocks lack more than two slots on average.
-- An idle shard refreshes at 32 MiB/s, which is 42 minutes for a full one.
 - Two of six saturated windows on one machine had [0.016 and 0.04% of errors](one-machine-steady-state.md), whose cause was not recorded.
 - With many shards, [`disk_full` comes early](time-table-full-size.md#findings), at a projected 70% of the space. At full size it refused the end of the load.
 - Nothing moves arrays off [a slow node](time-table-full-size.md#findings).
-- [A repair](one-shard-gate.md#faults) runs one job at a time, and takes about 30 minutes on a full shard.
 - On a full store that has been overwritten, [deletes may not end `disk_full`](acceptance-on-oblivious-engine.md#a-full-provider), since nodes do not report dead bytes as spare. Adding capacity does.
 - [Independent readings](reviews-of-the-oblivious-engine.md#open-and-without-tests) found five more leaks. [The leader](engine-leader.md#open) has three more.
 

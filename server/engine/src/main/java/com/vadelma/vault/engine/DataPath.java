@@ -205,4 +205,9 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
   public boolean hasRecentRequests() {
     return clock.isInUse();
   }
+
+  @Override
+  public long getUrgentRefreshBytes() {
+    return refreshes.getUrgentBytes();
+  }
 }

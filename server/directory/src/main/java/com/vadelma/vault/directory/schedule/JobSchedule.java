@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which jobs are due, and has the unfinished ones in the order of their plans. */
 public final class JobSchedule {
-  /** The unfinished jobs of the refresh that creates a shard. Any other refresh has one. */
+  /** The unfinished jobs of the refresh that creates a shard. */
   private static final int MAX_CREATION_JOBS = 64;
+
+  /** Those of any other refresh. The leader usually plans fewer. */
+  private static final int MAX_REFRESH_JOBS = 8;
 
   private static final int MAX_OUTPUT_COUNT = 2;
 
@@ -149,14 +152,22 @@ public final class JobSchedule {
   /** The caller must also wait for the write-backs that precede the refresh. */
   public boolean isRefreshJobDue() {
     return !refresh.isAtEnd()
-        && refreshJobCount < (isCreated ? 1 : MAX_CREATION_JOBS)
+        && refreshJobCount < getMaxRefreshJobCount()
         && canPlanJob(refresh.getPartition())
         && !(isCreated && isScheduledJobDue(refresh.getShareIndex(), refresh.getPartition()));
   }
 
+  private int getMaxRefreshJobCount() {
+    if (!isCreated) {
+      return MAX_CREATION_JOBS;
+    }
+    // A pass releases only the inputs that were retired before its first plan.
+    return refresh.isAtStartOfPass() ? 1 : MAX_REFRESH_JOBS;
+  }
+
   /**
    * The schedule goes first, since it could otherwise never overtake a refresh. A partition has one
-   * job at a time and a refresh runs its jobs in series, so rounds would wait for that series.
+   * job at a time and a refresh may run its jobs in series, so rounds would wait for that series.
    */
   private boolean isScheduledJobDue(int shareIndex, Partition partition) {
     return schedules.get(shareIndex).isDue(partition, getClock(format.getProvider(shareIndex)));

@@ -73,6 +73,10 @@ final class RefreshCursor {
     return !isCreation && phase % SECTION_PHASES == 0;
   }
 
+  boolean isAtStartOfPass() {
+    return isInPass() && plannedBucketCount == 0;
+  }
+
   int getShareIndex() {
     return isCreation ? phase : Math.max(0, phase % SECTION_PHASES - 1);
   }

@@ -478,7 +478,7 @@ public final class ShardDirectory {
     return tables.jobs.isJobDue(provider);
   }
 
-  /** Several jobs of the first refresh are due together. Those of a later one are due singly. */
+  /** Several jobs of a refresh can be due together, and the leader may plan fewer. */
   public boolean isRefreshJobDue() {
     return hasFormat && JobApplier.isRefreshJobDue(tables);
   }

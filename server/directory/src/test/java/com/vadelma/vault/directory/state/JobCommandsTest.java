@@ -95,6 +95,23 @@ class JobCommandsTest {
   }
 
   @Test
+  void refreshWithConcurrentJobsAndStepsBetweenThemReleasesAllOldArrays() {
+    driver.createShard(0, 0);
+    long firstNewCounter = directory.getNextExtentCounter();
+    driver.startRefresh();
+    int maxJobCount = 0;
+    do {
+      driver.planDueJobs();
+      maxJobCount = Math.max(maxJobCount, directory.getJobs().size());
+      driver.takeRound(0, 1);
+    } while (driver.finishOldestJob());
+
+    assertThat(maxJobCount).isGreaterThan(4);
+    assertThat(directory.isRefreshing()).isFalse();
+    assertThat(directory.getOldestExtentCounter()).isGreaterThanOrEqualTo(firstNewCounter);
+  }
+
+  @Test
   void roundsStopAtTheDeadlineOfUnfinishedJobs() {
     driver.createShard(0, 0);
     assertRejected(

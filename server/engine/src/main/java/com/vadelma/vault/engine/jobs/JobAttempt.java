@@ -37,6 +37,10 @@ final class JobAttempt {
   final long outputBytes;
 
   final long inputBytes;
+  final long plannedNanos;
+
+  /** For a refresh job, the output bytes of the refresh's pending jobs up to this one. */
+  long refreshBytesAtPlan;
 
   PlannedJob job;
   State state;
@@ -56,6 +60,7 @@ final class JobAttempt {
   JobAttempt(PlannedJob job, State state, long nowNanos) {
     this.job = job;
     this.state = state;
+    plannedNanos = nowNanos;
     enteredStateNanos = nowNanos;
     outputBytes =
         job.outputs().stream()

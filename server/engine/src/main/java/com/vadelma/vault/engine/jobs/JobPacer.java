@@ -3,8 +3,10 @@ package com.vadelma.vault.engine.jobs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.vadelma.vault.directory.blocks.Addresses;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.jobs.JobAttempt.State;
+import java.util.function.LongSupplier;
 
 /**
  * Spreads the writes of all jobs of a shard evenly over time, because a burst of them delays the
@@ -20,6 +22,14 @@ final class JobPacer {
   /** Lets the jobs of an idle shard, and those of a refresh, end. */
   private static final double MIN_BYTES_PER_SECOND = 32 << 20;
 
+  /** The time in which an urgent refresh would write its arrays, without its level 0 passes. */
+  private static final double URGENT_REFRESH_SECONDS = 300;
+
+  /** A refresh may delay scheduled jobs by this part of their lag, and by at most this time. */
+  private static final double REFRESH_LAG_FRACTION = 0.25;
+
+  private static final double MAX_REFRESH_DELAY_SECONDS = 2;
+
   /** A job should be written when this part of its lag is used. The rest absorbs faults. */
   private static final double TARGET_LAG_FRACTION = 0.45;
 
@@ -33,10 +43,15 @@ final class JobPacer {
   private static final double RATE_TOLERANCE = 1.1;
 
   private final LeaderContext context;
+  private final LongSupplier urgentRefreshBytes;
   private final DecayingRate meanByteRate;
   private final DecayingRate meanStepRate;
   private final DecayingRate stepRate;
   private long stepCount = -1;
+
+  /** The lag of the last scheduled closing job that this leader has planned, in steps. */
+  private long closingLag = Long.MAX_VALUE;
+
   private double bytesPerSecond = MIN_BYTES_PER_SECOND;
 
   /** What the started jobs still write if they keep to the rate, as of {@link #updatedNanos}. */
@@ -44,8 +59,9 @@ final class JobPacer {
 
   private long updatedNanos;
 
-  JobPacer(LeaderContext context) {
+  JobPacer(LeaderContext context, LongSupplier urgentRefreshBytes) {
     this.context = context;
+    this.urgentRefreshBytes = urgentRefreshBytes;
     updatedNanos = context.nanoTime();
     meanByteRate = new DecayingRate(MEAN_NANOS, updatedNanos);
     meanStepRate = new DecayingRate(MEAN_NANOS, updatedNanos);
@@ -70,6 +86,21 @@ final class JobPacer {
   /** Counts a new scheduled job. Those of a refresh would raise their own rate without a bound. */
   void recordPlan(JobAttempt attempt) {
     meanByteRate.addAmount(attempt.outputBytes, context.nanoTime());
+    if (attempt.job.tier() <= Addresses.TOP_LEVEL) {
+      closingLag = attempt.job.deadline() - attempt.job.dueClock();
+    }
+  }
+
+  /** Returns what an urgent refresh adds to the rate. */
+  double getRefreshBytesPerSecond() {
+    return urgentRefreshBytes.getAsLong() / URGENT_REFRESH_SECONDS;
+  }
+
+  /** Returns for how long the jobs of a refresh may delay the scheduled ones. */
+  double computeMaxRefreshDelaySeconds() {
+    return Math.min(
+        MAX_REFRESH_DELAY_SECONDS,
+        REFRESH_LAG_FRACTION * closingLag / Math.max(1, getStepsPerSecond()));
   }
 
   double getBytesPerSecond() {
@@ -97,7 +128,9 @@ final class JobPacer {
     double bytesPerStep =
         meanByteRate.getRatePerSecond(now) / Math.max(1, meanStepRate.getRatePerSecond(now));
     double rate =
-        Math.max(MIN_BYTES_PER_SECOND, MEAN_RATE_MULTIPLE * bytesPerStep * stepsPerSecond);
+        Math.max(
+            MIN_BYTES_PER_SECOND,
+            MEAN_RATE_MULTIPLE * bytesPerStep * stepsPerSecond + getRefreshBytesPerSecond());
     double precedingBytes = unsentBytes;
     for (JobAttempt attempt : attempts) {
       precedingBytes += attempt.state == State.PLANNED ? attempt.outputBytes : 0;

@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.core.Proposer;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 
@@ -55,8 +56,11 @@ final class JobPlanner {
     Arrays.setAll(forecasts, _ -> new Forecast());
   }
 
-  /** Proposes the plans that the applied directory shows to be due; returns whether it has any. */
-  boolean planDueJobs() {
+  /**
+   * Proposes the plans that the applied directory shows to be due; returns whether it has any
+   * scheduled ones.
+   */
+  boolean planDueJobs(BooleanSupplier admitsRefreshJob) {
     boolean hasProposed = false;
     for (int provider = 0; provider < forecasts.length; provider++) {
       if (forecasts[provider].pendingPlanCount == 0 && context.directory.isJobDue(provider)) {
@@ -64,11 +68,13 @@ final class JobPlanner {
         hasProposed = true;
       }
     }
-    if (pendingRefreshPlanCount == 0 && context.directory.isRefreshJobDue()) {
-      // Only the jobs that create a shard are due together.
+    if (pendingRefreshPlanCount == 0
+        && context.directory.isRefreshJobDue()
+        && (!context.directory.isCreated() || admitsRefreshJob.getAsBoolean())) {
+      // A job's size is known only after its plan, and matters once the shard is created.
       int planCount = context.directory.isCreated() ? 1 : MAX_PENDING_PLANS;
       while (pendingRefreshPlanCount < planCount) {
-        planRefreshJob();
+        proposeRefreshPlan();
       }
     }
     return hasProposed;
@@ -90,7 +96,14 @@ final class JobPlanner {
   }
 
   /** Proposes the next job of the refresh, which can follow its predecessor's finish at once. */
-  void planRefreshJob() {
+  void planRefreshJob(BooleanSupplier admitsRefreshJob) {
+    if (!context.directory.isCreated()
+        || (pendingRefreshPlanCount == 0 && admitsRefreshJob.getAsBoolean())) {
+      proposeRefreshPlan();
+    }
+  }
+
+  private void proposeRefreshPlan() {
     pendingRefreshPlanCount++;
     proposer.enqueueCommand(
         createPlan(Command.Plan.REFRESH),

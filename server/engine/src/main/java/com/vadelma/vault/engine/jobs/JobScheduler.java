@@ -56,6 +56,9 @@ public final class JobScheduler {
 
     /** Returns whether a client has sent a request in the last seconds, even a refused one. */
     boolean hasRecentRequests();
+
+    /** Returns the bytes of the present refresh if it should end within minutes, and else 0. */
+    long getUrgentRefreshBytes();
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(JobScheduler.class);
@@ -89,6 +92,7 @@ public final class JobScheduler {
   private final Host host;
   private final JobPlanner planner;
   private final JobPacer pacer;
+  private final RefreshWindow refreshWindow = new RefreshWindow();
 
   /** In the order of their plans. */
   private final ArrayDeque<JobAttempt> attempts = new ArrayDeque<>();
@@ -116,7 +120,7 @@ public final class JobScheduler {
     this.host = host;
     directory = context.directory;
     planner = new JobPlanner(context, proposer, host::getCacheFraction, this::onJobPlanned);
-    pacer = new JobPacer(context);
+    pacer = new JobPacer(context, host::getUrgentRefreshBytes);
     nextPollNanos = context.nanoTime();
   }
 
@@ -134,7 +138,7 @@ public final class JobScheduler {
     if (hasNewSteps || hasFinished) {
       planner.planExpectedJobs((long) (pacer.getStepsPerSecond() * context.roundDelayNanos / 1e9));
     }
-    boolean hasPlanned = planner.planDueJobs();
+    boolean hasPlanned = planner.planDueJobs(this::admitsRefreshJob);
     if (isLate && (hasFinished || hasPlanned)) {
       proposer.expediteLogEntry();
     }
@@ -203,10 +207,16 @@ public final class JobScheduler {
   private void onJobPlanned(PlannedJob job) {
     var attempt = new JobAttempt(job, State.PLANNED, context.nanoTime());
     attempts.add(attempt);
-    if (!job.isRefresh()) {
+    if (job.isRefresh()) {
+      attempt.refreshBytesAtPlan = RefreshWindow.countPendingBytes(attempts);
+    } else {
       pacer.recordPlan(attempt);
     }
     context.requestPoll();
+  }
+
+  private boolean admitsRefreshJob() {
+    return refreshWindow.admitsJob(attempts, isLate());
   }
 
   /** Returns whether some job has used half of its lag, so that log entries should not wait. */
@@ -402,7 +412,12 @@ public final class JobScheduler {
           context.requestPoll();
         });
     if (job.isRefresh()) {
-      planner.planRefreshJob();
+      refreshWindow.recordFinish(
+          attempt,
+          context.nanoTime(),
+          pacer.computeMaxRefreshDelaySeconds(),
+          pacer.getRefreshBytesPerSecond());
+      planner.planRefreshJob(this::admitsRefreshJob);
     }
   }
 

@@ -13,7 +13,9 @@ import com.vadelma.vault.engine.log.WriteAheadLog;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.repair.RepairSelector;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +65,11 @@ public final class RefreshScheduler {
    */
   private long remainingReleaseCount = UNSET;
 
+  /** The bytes that the present refresh repairs, or -1 if an earlier leader has started it. */
+  private long repairBytes = -1;
+
+  private long urgentBytes;
+
   // As of the start of this leader's last refresh.
   private long refreshedCounter = -1;
   private long refreshedMillis;
@@ -90,7 +97,37 @@ public final class RefreshScheduler {
     context.schedulePeriodically(CHECK_PERIOD_NANOS, this::startDueRefresh);
   }
 
+  /**
+   * Returns the bytes of the present refresh if it should end within minutes, and else 0. That
+   * holds for a repair, and for any refresh of a shard without requests.
+   */
+  public long getUrgentBytes() {
+    return urgentBytes;
+  }
+
+  private void updateUrgentBytes() {
+    if (!directory.isRefreshing()) {
+      urgentBytes = 0;
+    } else if (repairBytes >= 0 && isInUse.getAsBoolean()) {
+      urgentBytes = repairBytes;
+    } else {
+      urgentBytes = countArrayBytes(_ -> true);
+    }
+  }
+
+  private long countArrayBytes(LongPredicate isSelected) {
+    long[] byteCount = {0};
+    directory.forEachArray(
+        array -> {
+          if (isSelected.test(array.name().counter())) {
+            byteCount[0] += (long) array.slotCount() * array.valueBytes();
+          }
+        });
+    return byteCount[0];
+  }
+
   private void startDueRefresh() {
+    updateUrgentBytes();
     repairs.scanExtents();
     if (isInUse.getAsBoolean()) {
       remainingReleaseCount = UNSET;
@@ -173,6 +210,7 @@ public final class RefreshScheduler {
   private void proposeRefresh(String cause) {
     LOG.info("shard {}: rewriting all extents because of {}", context.shard, cause);
     context.metrics.addCount(Counter.REFRESHES, 1);
+    repairBytes = 0;
     refreshedKeyGeneration = context.getKeyring().getCurrentGeneration();
     proposeStart(
         new Command.StartRefresh(),
@@ -189,6 +227,7 @@ public final class RefreshScheduler {
           context.shard,
           counters.length);
       context.metrics.addCount(Counter.EXTENTS_REPAIRED, counters.length);
+      repairBytes = countArrayBytes(counter -> Arrays.binarySearch(counters, counter) >= 0);
       proposeStart(new Command.StartRepair(counters), () -> {});
     }
   }

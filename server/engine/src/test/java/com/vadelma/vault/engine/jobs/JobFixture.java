@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A leader's jobs on the real directory and storage, with providers in memory. The test takes the
@@ -64,6 +65,8 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
   LeaderContext context;
   ShardStorage storage;
   JobScheduler jobs;
+  JobRunner runner;
+  long urgentRefreshBytes;
   long maxCompletedStep = Long.MAX_VALUE;
   boolean isUrgent = true;
   boolean hasRecentRequests = true;
@@ -72,15 +75,31 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
   private final SecureRandom secrets = new SeededRandom();
   private final Keyring keyring = Keyring.generate(secrets);
   private final PadFormat padFormat;
+  private final Function<JobFixture, JobRunner> runnerFactory;
   private Proposer proposer;
   private int uncommittedCount;
 
   JobFixture(PadFormat padFormat, int reservedBlockCount) {
+    this(
+        padFormat,
+        reservedBlockCount,
+        1.5,
+        fixture ->
+            new LocalJobRunner(List.of(fixture.createEnvironment(), fixture.createEnvironment())));
+  }
+
+  JobFixture(
+      PadFormat padFormat,
+      int reservedBlockCount,
+      double dummyRatio,
+      Function<JobFixture, JobRunner> runnerFactory) {
     this.padFormat = padFormat;
+    this.runnerFactory = runnerFactory;
     directory.setListener(this);
     startLeader();
     commitCommand(
-        new Command.Create(CLOSING_PROVIDER, padFormat.getPadBytes(), 1.5, reservedBlockCount));
+        new Command.Create(
+            CLOSING_PROVIDER, padFormat.getPadBytes(), dummyRatio, reservedBlockCount));
     runUntil(directory::isCreated);
   }
 
@@ -111,7 +130,7 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
     scheduler.advanceTime(Duration.ofNanos(COMMIT_NANOS));
     storage = new ShardStorage(createEnvironment(), this);
     storage.start();
-    var runner = new LocalJobRunner(List.of(createEnvironment(), createEnvironment()));
+    runner = runnerFactory.apply(this);
     var damage = new DamageTracker(leader, proposer, storage.getArrays(), new BlockCache());
     damage.start();
     jobs = new JobScheduler(leader, proposer, storage, recordJobs(runner), damage, this);
@@ -236,6 +255,11 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
   @Override
   public boolean hasRecentRequests() {
     return hasRecentRequests;
+  }
+
+  @Override
+  public long getUrgentRefreshBytes() {
+    return urgentRefreshBytes;
   }
 
   @Override
