@@ -164,6 +164,11 @@ final class ComparingSelector implements MemberSelector {
   }
 
   @Override
+  public boolean hasFault() {
+    return !comparison.getReport().canServe();
+  }
+
+  @Override
   public boolean canServe(PeerReport report) {
     return report.comparison() != null && report.comparison().delays().canServe();
   }

@@ -157,7 +157,7 @@ final class GroupBalancer {
                 () ->
                     selector
                         .findTarget()
-                        .filter(peer -> selector.isUrgent() || canServeAtOnce(reports, peer))
+                        .filter(peer -> mayMoveToFasterMember(reports, peer))
                         .map(peer -> new Handover(peer, SLOWER)))
             .or(
                 () ->
@@ -197,6 +197,13 @@ final class GroupBalancer {
       pendingChange = member.changeMembers(members);
     }
     nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  /** A refill's own traffic makes its leader slow, and a cold member would start it again. */
+  private boolean mayMoveToFasterMember(Map<String, PeerReport> reports, String peer) {
+    return selector.isUrgent()
+        ? !successors.isRefilling() || selector.hasFault() || isWarm(reports, peer)
+        : canServeAtOnce(reports, peer);
   }
 
   private Optional<Handover> findPlannedHandover(

@@ -7,7 +7,6 @@ import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.consensus.WarmState;
 import com.vadelma.vault.consensus.comparison.GatewayComparison;
-import com.vadelma.vault.consensus.ratis.CheckpointFile;
 import com.vadelma.vault.consensus.ratis.CheckpointFile.Header;
 import com.vadelma.vault.consensus.ratis.Checkpointer;
 import com.vadelma.vault.consensus.ratis.FileEraser;
@@ -87,6 +86,7 @@ final class GroupMember {
   private final @Nullable GatewayComparison comparison;
   private final MemberSelector selector;
   private final RemovalDetector removals;
+  private final CandidacyDelay candidacyDelay;
   private final Thread thread;
   private volatile @Nullable GroupBalancer currentBalancer;
   private volatile @Nullable RatisMember member;
@@ -136,6 +136,7 @@ final class GroupMember {
             ? MemberSelector.NONE
             : new ComparingSelector(config, shard, comparison, successors, network);
     removals = new RemovalDetector(config, shard, driver);
+    candidacyDelay = new CandidacyDelay(config, shard, monitor);
     thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
   }
 
@@ -219,7 +220,7 @@ final class GroupMember {
         "raft-verify-" + shard,
         () -> {
           Checkpointer current = checkpointer;
-          if (current != null && !isCheckpointIntact()) {
+          if (current != null && !storage.isCheckpointIntact()) {
             LOG.warn(
                 "shard {}: {} is damaged; writing a new one", shard, storage.getCheckpointFile());
             current.requestCheckpoint();
@@ -259,14 +260,6 @@ final class GroupMember {
     thread.join();
   }
 
-  private boolean isCheckpointIntact() {
-    try {
-      return CheckpointFile.verifyFile(storage.getCheckpointFile()).isPresent();
-    } catch (IOException e) {
-      return false;
-    }
-  }
-
   private void runLoop() throws InterruptedException {
     while (!isClosed && !isRemoved) {
       try {
@@ -279,7 +272,9 @@ final class GroupMember {
         waitingState = contents.state().withTerm(minimumTerm);
         checkForLostEntries(contents.state().lastIndex());
         if (contents.checkpoint() != null) {
+          long startNanos = System.nanoTime();
           driver.loadCheckpoint(storage.getCheckpointFile(), contents.checkpoint());
+          candidacyDelay.recordLoad(startNanos);
         }
         if (waitUntilStartable()) {
           runMember(contents.checkpoint());
@@ -451,7 +446,7 @@ final class GroupMember {
             network,
             threshold,
             new TermFile(storage.getTermFile(), minimumTerm),
-            () -> isDraining);
+            () -> !isDraining && !candidacyDelay.isDelayed(this::getState));
     var running =
         new RatisMember(
             config,
@@ -503,6 +498,7 @@ final class GroupMember {
       running.recordTick();
       MemberState state = running.getState();
       minimumTerm = Math.max(minimumTerm, state.term());
+      candidacyDelay.recordState(state);
       if (running.detectStall(state)) {
         LOG.warn("shard {}: the {} makes no progress; reopening it", shard, state.role());
         break;

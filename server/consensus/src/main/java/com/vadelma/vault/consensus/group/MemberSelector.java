@@ -40,6 +40,11 @@ interface MemberSelector {
     return false;
   }
 
+  /** Returns whether this gateway has a fault, as opposed to being slow. */
+  default boolean hasFault() {
+    return false;
+  }
+
   default boolean canServe(PeerReport report) {
     return true;
   }

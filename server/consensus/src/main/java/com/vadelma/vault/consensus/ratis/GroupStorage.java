@@ -59,6 +59,15 @@ public record GroupStorage(int shard, Path root) {
     return RaftGroupId.valueOf(new UUID(1, shard));
   }
 
+  /** Reads the whole checkpoint, and returns false if it is damaged or unreadable. */
+  public boolean isCheckpointIntact() {
+    try {
+      return CheckpointFile.verifyFile(getCheckpointFile()).isPresent();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   public Path getCheckpointFile() {
     return root.resolve("checkpoint");
   }

@@ -59,7 +59,7 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final TermFile termFile;
   private final VoteTally tally = new VoteTally();
   private final VoteTally unconfirmedTally = new VoteTally();
-  private final BooleanSupplier isDraining;
+  private final BooleanSupplier mayBeCandidate;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private volatile long lastVoteRequestNanos = System.nanoTime();
   private volatile RaftServer.@Nullable Division ownDivision;
@@ -69,8 +69,8 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
       PeerNetwork network,
       VoteThreshold threshold,
       TermFile termFile,
-      BooleanSupplier isDraining) {
-    this.isDraining = isDraining;
+      BooleanSupplier mayBeCandidate) {
+    this.mayBeCandidate = mayBeCandidate;
     this.shard = shard;
     this.network = network;
     this.threshold = threshold;
@@ -127,8 +127,8 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     lastVoteRequestNanos = System.nanoTime();
     checkVoteThreshold(request);
-    if (isDraining.getAsBoolean()) {
-      throw new IOException("a draining gateway asks for no votes");
+    if (!mayBeCandidate.getAsBoolean()) {
+      throw new IOException("this gateway is draining, or leaves the election to another");
     }
     String peer = request.getServerRequest().getReplyId().toStringUtf8();
     termFile.raiseDurably(request.getCandidateTerm());

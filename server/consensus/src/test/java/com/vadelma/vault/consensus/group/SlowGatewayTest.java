@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.consensus.comparison.Delay;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,16 @@ class SlowGatewayTest {
   @TempDir private Path root;
   private TestCluster cluster;
   private Node preferred;
+
+  private void startColdCluster() throws Exception {
+    cluster = new TestCluster(root, 3, 3, 1);
+    cluster.nodes.forEach(node -> node.providerDelay = Delay.NONE);
+    cluster.nodes.forEach(node -> node.isWarm = false);
+    cluster.startAll();
+    cluster.appendValues(3);
+    // No transfer follows the first election, since no member is warm.
+    preferred = cluster.findLeader(0);
+  }
 
   private void startCluster(int gatewayCount) throws Exception {
     cluster = new TestCluster(root, gatewayCount, 3, 1);
@@ -54,6 +65,30 @@ class SlowGatewayTest {
     preferred.providerDelay = Delay.NONE;
     waitUntil("g0 leads again", () -> preferred.isLeading(0));
     assertThat(cluster.findLostValues()).isEmpty();
+  }
+
+  @Test
+  void slowLeaderFinishesItsRefillBeforeItHandsOverToAColdMember() throws Exception {
+    startColdCluster();
+    long term = preferred.getStatus().term();
+    preferred.providerDelay = SLOW_PROVIDER;
+    waitUntil(
+        "the leader is slow", () -> preferred.getStatus().detail().contains("provider 3 is slow"));
+    Thread.sleep(Duration.ofSeconds(3));
+    assertThat(preferred.getStatus().term()).isEqualTo(term);
+
+    preferred.isWarm = true;
+    waitUntilPreferredHandsOver("provider 3 is slow");
+  }
+
+  @Test
+  void leaderWithAFaultHandsOverDuringItsRefill() throws Exception {
+    startColdCluster();
+    long startNanos = System.nanoTime();
+    preferred.isDiskFull = true;
+    waitUntilPreferredHandsOver("its disk is full");
+    // After a minute, any leader would hand over.
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(45));
   }
 
   @Test

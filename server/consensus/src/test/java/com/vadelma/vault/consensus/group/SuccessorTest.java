@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -105,6 +106,29 @@ class SuccessorTest {
 
       others.forEach(node -> getReplica(node).isCatchingUp = false);
       waitUntil("g0 leads again", () -> preferred.isLeading(0));
+    }
+  }
+
+  @Test
+  void preferredLeaderWinsTheFirstElectionAlthoughItLoadsItsCheckpointLast() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node preferred = cluster.nodes.get(0);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> preferred.isLeading(0));
+      cluster.appendValues(100);
+      waitUntil(
+          "all have checkpoints",
+          () ->
+              cluster.nodes.stream()
+                  .allMatch(node -> Files.exists(node.getStorage().getCheckpointFile())));
+      cluster.nodes.reversed().forEach(Node::stop);
+      cluster.nodes.forEach(node -> node.loadDelay = Duration.ofSeconds(node == preferred ? 6 : 3));
+
+      cluster.startAll();
+      waitUntil("a member leads", () -> cluster.findLeader(0) != null);
+
+      assertThat(cluster.findLeader(0)).isSameAs(preferred);
+      assertThat(cluster.findLostValues()).isEmpty();
     }
   }
 

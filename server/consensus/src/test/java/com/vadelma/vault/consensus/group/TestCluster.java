@@ -219,6 +219,7 @@ final class TestCluster implements AutoCloseable {
     volatile ConsensusServer server;
     volatile Duration loadDelay = Duration.ZERO;
     volatile long providerRoundTripMillis = 1;
+    volatile boolean isWarm = true;
     volatile boolean mayLead = true;
     volatile boolean isDiskFull;
     volatile Set<String> unroutableGateways = Set.of();
@@ -324,7 +325,9 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public LogStateMachine openReplica(int shard) {
-      replicas.put(shard, new ListStateMachine(loadDelay));
+      var replica = new ListStateMachine(loadDelay);
+      replica.warmCondition = () -> isWarm;
+      replicas.put(shard, replica);
       return replicas.get(shard);
     }
 
