@@ -179,14 +179,16 @@ final class DamageApplier {
             REFERENCES_PER_BLOCK * tables.sizes.getBlockCount());
     List<SlotArray> outputs = tables.jobs.listOutputArrays(jobId);
     int bucketCount = outputs.stream().mapToInt(SlotArray::getBucketCount).sum();
+    // The bound on an array's blocks holds for the references of blocks with independent buckets.
+    int independentCount = PublicSizes.computeSlotCount(bucketCount, evictedCount + correctedCount);
+    if (evictedCount + correctedCount <= independentCount) {
+      return Math.min(JobDamage.MAX_PADDED_COUNT, independentCount);
+    }
     // A block whose closing share a job could not read stays in that partition until its next step.
     int unmovedCount =
         tables.arrays.listClosingArrays(outputs.getFirst().getFirstBucket(), bucketCount).stream()
             .mapToInt(array -> tables.damage.countReturnedSlots(array.name().counter()))
             .sum();
-    // Other blocks have independent buckets, so the bound on an array's blocks holds for them.
-    return Math.min(
-        JobDamage.MAX_PADDED_COUNT,
-        unmovedCount + PublicSizes.computeSlotCount(bucketCount, evictedCount + correctedCount));
+    return Math.min(JobDamage.MAX_PADDED_COUNT, independentCount + unmovedCount);
   }
 }
