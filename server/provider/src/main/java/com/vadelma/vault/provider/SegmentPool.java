@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * <p>A free file is reused before a new one is created, because overwriting existing blocks needs
  * no metadata update, and it erases the deleted shares in them at no extra cost.
  *
- * <p>Files have one of two sizes; see {@link StorageSettings#getFileBytes}. A stream takes a free
- * file of the other size only when a new one would take space from the reserve.
+ * <p>Files have one of two sizes; see {@link #selectFileBytes}. A stream takes a free file of the
+ * other size only when a new one would take space from the reserve.
  */
 final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
@@ -40,6 +41,12 @@ final class SegmentPool implements Closeable {
 
   /** Compaction starts at this multiple of the reserve, so that dead bytes never make space low. */
   private static final double COMPACTION_RESERVE_FACTOR = 1.25;
+
+  /** How long a write-back cache keeps a dirty block; the default of Linux. */
+  private static final long WRITE_BACK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A free file is recycled first once its garbage has this fraction of the erasure timeout. */
+  private static final int ERASURE_TIMEOUTS_PER_DUE_AGE = 4;
 
   private static final String FULL_MESSAGE = "the disk or capacity_bytes is full; add space";
 
@@ -60,6 +67,7 @@ final class SegmentPool implements Closeable {
   /** The total size of the files that are being created. */
   private long pendingFileBytes;
 
+  private volatile int usedSmallFileCount;
   private volatile boolean needsCompaction;
   private volatile boolean isLowOnSpace;
   private volatile long usedBytes;
@@ -118,10 +126,7 @@ final class SegmentPool implements Closeable {
   Segment activateSegment(Stream stream, int minFileBytes, boolean isCompaction, long nowNanos)
       throws IOException {
     refreshSpace();
-    int fileBytes =
-        minFileBytes <= settings.getFileBytes(stream)
-            ? settings.getFileBytes(stream)
-            : Math.max(minFileBytes, settings.segmentBytes());
+    int fileBytes = selectFileBytes(stream, minFileBytes);
     long sequence;
     Segment recycled;
     synchronized (this) {
@@ -146,15 +151,44 @@ final class SegmentPool implements Closeable {
     return recycled;
   }
 
-  /** Selects the file with the oldest garbage, so that recycling meets the erasure timeout. */
+  private int selectFileBytes(Stream stream, int minFileBytes) {
+    int usualBytes =
+        usedSmallFileCount < settings.smallFileQuota()
+            ? settings.getSmallSegmentBytes()
+            : settings.getFileBytes(stream);
+    return minFileBytes <= usualBytes
+        ? usualBytes
+        : Math.max(minFileBytes, settings.segmentBytes());
+  }
+
   private Optional<Segment> findFreeSegment(int fileBytes, int minFileBytes, long nowNanos) {
     List<Segment> candidates = listSegments(Segment.State.FREE, fileBytes);
     if (candidates.isEmpty() && growthBytes < fileBytes + computeReserveBytes(usedBytes)) {
       candidates = listSegments(Segment.State.FREE);
     }
+    return selectRecycledSegment(
+        candidates.stream().filter(segment -> getRecyclableBytes(segment) >= minFileBytes).toList(),
+        nowNanos);
+  }
+
+  /**
+   * Selects the file that was written last, if a write-back cache below the file system may still
+   * hold its blocks: overwriting those costs the device nothing; see journal/segment-reuse.md.
+   * Otherwise, or if it is due, selects the file with the oldest garbage, so that recycling and not
+   * the {@link Cleaner} erases it.
+   */
+  private Optional<Segment> selectRecycledSegment(List<Segment> candidates, long nowNanos) {
+    Optional<Segment> oldest =
+        candidates.stream()
+            .max(Comparator.comparingLong(segment -> segment.getGarbageAgeNanos(nowNanos)));
+    long dueNanos = nowNanos - settings.erasureTimeout().toNanos() / ERASURE_TIMEOUTS_PER_DUE_AGE;
+    if (oldest.isPresent() && oldest.get().hasGarbageBefore(dueNanos)) {
+      return oldest;
+    }
     return candidates.stream()
-        .filter(segment -> getRecyclableBytes(segment) >= minFileBytes)
-        .max(Comparator.comparingLong(segment -> segment.getGarbageAgeNanos(nowNanos)));
+        .filter(segment -> nowNanos - segment.sealedAtNanos < WRITE_BACK_DELAY_NANOS)
+        .min(Comparator.comparingLong(segment -> nowNanos - segment.sealedAtNanos))
+        .or(() -> oldest);
   }
 
   /** Creates a file for which {@code fileBytes} were added to {@link #pendingFileBytes}. */
@@ -210,12 +244,16 @@ final class SegmentPool implements Closeable {
     long totalFileBytes = 0;
     long unwrittenBytes = pendingFileBytes;
     long recyclableBytes = 0;
+    int smallFileCount = 0;
     var freeCounts = new Int2IntArrayMap();
     for (Segment segment : segments) {
       segment.freeIfEmpty();
       int fileBytes = segment.fileBytes;
       liveBytes += segment.getLiveBytes();
       totalFileBytes += fileBytes;
+      if (segment.state != Segment.State.FREE && fileBytes <= settings.getSmallSegmentBytes()) {
+        smallFileCount++;
+      }
       if (segment.state == Segment.State.ACTIVE) {
         unwrittenBytes += Math.max(0, segment.capacityBytes - fileBytes);
       } else if (segment.state == Segment.State.FREE) {
@@ -226,6 +264,7 @@ final class SegmentPool implements Closeable {
     for (int fileBytes : settings.listFileSizes()) {
       minFreeCounts.mergeInt(fileBytes, freeCounts.get(fileBytes), Math::min);
     }
+    usedSmallFileCount = smallFileCount;
     long freeBytes = Math.min(settings.capacityBytes() - totalFileBytes, usableBytes);
     growthBytes = Math.clamp(freeBytes - unwrittenBytes, 0, Long.MAX_VALUE / 2);
     availableBytes = growthBytes + recyclableBytes;

@@ -11,6 +11,8 @@ import java.util.Objects;
  * The limits of a storage engine.
  *
  * @param segmentBytes the size of a segment file of a long-lived stream; a multiple of 4,096
+ * @param smallFileQuota the number of small files in use below which long-lived streams take small
+ *     files too
  * @param capacityBytes the limit on the total size of the segment files
  * @param reserveBytes the least free space below which the node reports low space
  * @param erasureTimeout the time within which a deleted share's bytes are overwritten
@@ -21,6 +23,7 @@ import java.util.Objects;
  */
 public record StorageSettings(
     int segmentBytes,
+    int smallFileQuota,
     long capacityBytes,
     long reserveBytes,
     Duration erasureTimeout,
@@ -37,6 +40,13 @@ public record StorageSettings(
   private static final int MIN_SEGMENT_BYTES = 256 << 10;
   private static final int MAX_SEGMENT_BYTES = 16 << 20;
   private static final int SMALL_SEGMENTS_PER_SEGMENT = 4;
+
+  /**
+   * Each stream keeps about two files partly dead or unwritten, so small files save space and
+   * rewritten blocks; see journal/segment-reuse.md. The quota bounds their descriptors.
+   */
+  private static final int SMALL_FILE_QUOTA = 1024;
+
   private static final int MIN_SEGMENTS_PER_CAPACITY = 64;
   private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
   private static final long DEFAULT_REPAIR_BYTES_PER_SECOND = 32 << 20;
@@ -48,7 +58,7 @@ public record StorageSettings(
     }
   }
 
-  /** Creates settings that commit every put at once. */
+  /** Creates settings that commit every put at once, and have no {@code smallFileQuota}. */
   public StorageSettings(
       int segmentBytes,
       long capacityBytes,
@@ -58,6 +68,7 @@ public record StorageSettings(
       long repairBytesPerSecond) {
     this(
         segmentBytes,
+        0,
         capacityBytes,
         reserveBytes,
         erasureTimeout,
@@ -67,9 +78,9 @@ public record StorageSettings(
   }
 
   /**
-   * Returns the size of a new file of {@code stream}. The log and the backup keep few live bytes,
-   * so small files waste less space on them, and are overwritten within the erasure timeout at
-   * lower rates.
+   * Returns the size of a file of {@code stream} beyond {@code smallFileQuota}. The log and the
+   * backup keep few live bytes, so small files waste less space on them, and are overwritten within
+   * the erasure timeout at lower rates.
    */
   int getFileBytes(Stream stream) {
     return stream == Stream.DATA || stream == Stream.PADS ? segmentBytes : getSmallSegmentBytes();
@@ -91,6 +102,7 @@ public record StorageSettings(
     long segmentBytes = Long.highestOneBit(capacityBytes / MIN_SEGMENTS_PER_CAPACITY);
     return new StorageSettings(
         Math.clamp(segmentBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+        segmentBytes < MAX_SEGMENT_BYTES ? 0 : SMALL_FILE_QUOTA,
         capacityBytes,
         config.reserveBytes(),
         Duration.ofSeconds(config.erasureTimeoutSeconds()),

@@ -4,9 +4,9 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Selects the free files of one size that the load has not needed for a while. Recycling takes free
- * files in turn, so their age alone would never shrink the pool after a peak. Belongs to the {@link
- * Cleaner}.
+ * Selects the free files of one size that the load has not needed for a while. Recycling takes each
+ * free file before it is due, so their age alone would never shrink the pool after a peak. Belongs
+ * to the {@link Cleaner}.
  */
 final class SurplusSegments {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -22,6 +22,7 @@ class CommitScheduleTest {
       new TestNode(
           new StorageSettings(
               4 << 20,
+              0,
               Long.MAX_VALUE,
               0,
               TestNode.ERASURE_TIMEOUT,
