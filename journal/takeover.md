@@ -104,6 +104,23 @@ After the kill, the new leader had 1.2 to 1.6 of its 8 cores idle, and its JIT c
 So the replay costs 270 ns per byte, where 100 was calculated. With checkpoints after 64 MiB it takes up to 18 s, and a restart 28 to 46 s; that is calculated.
 To stay under 30 s, a full shard needs a checkpoint about every 30 s, or a faster replay together with a smaller refill. Neither was built, since the effect of frequent checkpoints on the p99 is not measured.
 
+### Why fetches waited 2.9 s
+
+The new leader's metrics, sampled every few seconds, give this for the kill at 13,125/s:
+
+| Seconds after the kill | What happened |
+| --- | --- |
+| 0 to 0.3 | The failure was detected, and the successor elected. |
+| to 0.5 | The epoch's first entry and the listings |
+| to 2.4 | It took only 21 rounds, of 494 steps in the mean, and committed 38 log entries. The compilers used 7 s of CPU time, and the shard's thread 1.7. Misses waited about 1 s for a round, and **1,137 requests were refused** with `overloaded`. |
+| to 4 | Those clients retried after `Retry-After`, which is 1 s. They are the waits over 1.8 s. |
+
+The first guess was the restart of the unfinished jobs, but they had used only 45% of their lag. The queue of misses drops what has waited for 0.75 s, which suits an overload and not a backlog.
+A leader now drops nothing in its first 3 s, and admits 8,192 reads for 4,096. In `TakeoverTest` that turns 1,250 refusals of 11,000 into none, with the same longest wait of 1.1 s.
+
+The planned transfer refused nothing. Its 1.3 s were 0.2 for the election, 0.2 until the listings, 0.2 until the first answer, and the backlog of those in a process whose compilers took 9 s of CPU time in 4 s.
+The warm-up lacks HTTP, TLS and Raft. To reach 100 ms, the target would have to run all that code, and check the providers before the election; neither is built.
+
 ### The restart at full size
 
 The logs of [that run](time-table-full-size.md), in which the last refill ended after 134 s, show two causes that one shard cannot have.

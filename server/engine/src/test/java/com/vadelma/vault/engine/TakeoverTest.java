@@ -11,7 +11,9 @@ import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.storage.memory.MemoryNode;
 import com.vadelma.vault.storage.memory.MemoryProviders;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -142,6 +144,42 @@ class TakeoverTest {
     fixture.storeRecords(0, 2000, 2);
     fixture.restartFromCheckpoint();
     fixture.checkAllRecords();
+  }
+
+  /** A refused client waits a second before it retries, which is longer than the backlog lasts. */
+  @Test
+  void newLeaderRefusesNoMissOfABacklogThatDelaysEachByASecond() {
+    int recordCount = 16_000;
+    for (int first = 1000; first < 1000 + recordCount; first += 1000) {
+      fixture.executeAll(
+          IntStream.range(first, first + 1000)
+              .mapToObj(id -> createStore(id, new byte[900]))
+              .toList());
+    }
+    fixture.restartFromCheckpoint();
+    fixture.runUntil(() -> fixture.shard.getWarmState().getMark().step() > 0);
+    // Slow jobs limit the rounds to about the rate of the fetches.
+    fixture.jobNanos = Duration.ofMillis(135).toNanos();
+
+    var outcomes = new ArrayList<Outcome>();
+    long[] maxNanos = {0};
+    int fetchCount = 11_000;
+    for (int index = 0; index < fetchCount; index++) {
+      if (index >= 5500) {
+        fixture.scheduler.advanceTime(Duration.ofNanos(220_000));
+      }
+      long startNanos = fixture.scheduler.nanoTime();
+      fixture.submit(
+          createFetch(1000 + index),
+          outcome -> {
+            outcomes.add(outcome);
+            maxNanos[0] = Math.max(maxNanos[0], fixture.scheduler.nanoTime() - startNanos);
+          });
+    }
+    fixture.runUntil(() -> outcomes.size() == fetchCount);
+
+    assertThat(outcomes).hasOnlyElementsOfType(Outcome.Found.class);
+    assertThat(Duration.ofNanos(maxNanos[0])).isGreaterThan(Duration.ofMillis(900));
   }
 
   @Test

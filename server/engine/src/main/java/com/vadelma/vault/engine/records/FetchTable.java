@@ -30,7 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 final class FetchTable {
   private static final Logger LOG = LoggerFactory.getLogger(FetchTable.class);
-  private static final int MAX_READS = 4096;
+
+  /** Above the misses of a full shard in one timeout, which a change of leader can accumulate. */
+  private static final int MAX_READS = 8192;
+
   private static final long MAX_LARGE_BYTES = 128L << 20;
 
   private final LeaderContext context;

@@ -30,8 +30,8 @@ final class MissQueue implements MissedBlocks {
   private final FairQueue<RecordRead> smallReads = new FairQueue<>(read -> read.requester);
   private final FairQueue<RecordRead> largeReads = new FairQueue<>(read -> read.requester);
   private final FairQueue<RecordRead> bulkReads = new FairQueue<>(read -> read.requester);
-  private final QueueDelayLimit smallDelayLimit = new QueueDelayLimit();
-  private final QueueDelayLimit bulkDelayLimit = new QueueDelayLimit();
+  private final QueueDelayLimit smallDelayLimit;
+  private final QueueDelayLimit bulkDelayLimit;
   private int interactiveCount;
   private int bulkCount;
   private long missedCount;
@@ -43,6 +43,8 @@ final class MissQueue implements MissedBlocks {
     this.cache = cache;
     this.pacer = pacer;
     this.onDropped = onDropped;
+    smallDelayLimit = new QueueDelayLimit(context.nanoTime());
+    bulkDelayLimit = new QueueDelayLimit(context.nanoTime());
   }
 
   void addRead(RecordRead read) {

@@ -57,8 +57,8 @@ final class StoreQueue implements WaitingWrites {
   private final FairQueue<PendingStore> stores = new FairQueue<>(PendingStore::getRequester);
   private final FairQueue<PendingStore> bulkStores = new FairQueue<>(PendingStore::getRequester);
   private final FairQueue<PendingStore> uploads = new FairQueue<>(PendingStore::getRequester);
-  private final QueueDelayLimit delayLimit = new QueueDelayLimit();
-  private final QueueDelayLimit bulkDelayLimit = new QueueDelayLimit();
+  private final QueueDelayLimit delayLimit;
+  private final QueueDelayLimit bulkDelayLimit;
   private final FairBudget storeCounts = new FairBudget(MAX_WAITING_STORES, MAX_WAITING_STORES);
   private final FairBudget largeBytes = new FairBudget(MAX_LARGE_BYTES, MAX_LARGE_BYTES / 4);
   private long waitingBytes;
@@ -79,6 +79,8 @@ final class StoreQueue implements WaitingWrites {
     lastBulkNanos = context.nanoTime();
     lastUploadNanos = lastBulkNanos;
     this.context = context;
+    delayLimit = new QueueDelayLimit(context.nanoTime());
+    bulkDelayLimit = new QueueDelayLimit(context.nanoTime());
     this.proposer = proposer;
     this.cache = cache;
     this.tracker = tracker;
