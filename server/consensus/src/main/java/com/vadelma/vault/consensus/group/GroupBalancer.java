@@ -126,12 +126,15 @@ final class GroupBalancer {
         }
         return;
       }
-      successors.recordLeaderTick(state.term());
+      boolean isReady = member.isLeaderReady();
+      if (isReady) {
+        successors.recordLeaderTick(state.term());
+      }
       updateReadyPeers(state, reports);
       selector.updateSelection(state, reports, listPossibleTargets());
       successors.selectSuccessor(listSuccessorCandidates(reports));
       if (pendingChange.isDone()
-          && member.isLeaderReady()
+          && isReady
           && !(isDraining && successors.delaysDrain())
           && state.isConfigurationStable()
           && System.nanoTime() - nextChangeNanos > 0) {

@@ -105,7 +105,7 @@ final class SuccessorSelector implements AutoCloseable {
     driver.setExpectsTransfer(findWarmerMember(state, reports, canTakeOver).isPresent());
   }
 
-  /** Call it at each tick as the leader of {@code term}. */
+  /** Call it at each tick as the leader of {@code term}, once the earlier log is replayed. */
   void recordLeaderTick(long term) {
     if (term != leaderTerm) {
       leaderTerm = term;
