@@ -12,6 +12,7 @@
     <module>base/network</module>
     <module>base/common</module>
     <module>server/crypto</module>
+    <module>server/fhir</module>
     <module>server/protocol</module>
     <module>server/provider</module>
     <module>server/postgresql</module>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>com.vadelma.vault</groupId>
         <artifactId>vadelma-crypto</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-fhir</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

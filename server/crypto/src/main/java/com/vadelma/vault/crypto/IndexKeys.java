@@ -14,6 +14,9 @@ public final class IndexKeys {
   public static final int MAX_KEY_BYTES = 256;
   public static final IndexKeys NONE = new IndexKeys(List.of());
 
+  /** Starts the keys that a gateway derives from a body, which clients neither set nor see. */
+  public static final String DERIVED_PREFIX = "vadelma:";
+
   private final List<String> keys;
 
   private IndexKeys(List<String> keys) {
@@ -88,6 +91,20 @@ public final class IndexKeys {
 
   public List<String> getKeys() {
     return keys;
+  }
+
+  /** Returns the keys that a client gave. */
+  public IndexKeys withoutDerivedKeys() {
+    return keys.isEmpty()
+        ? this
+        : new IndexKeys(keys.stream().filter(key -> !key.startsWith(DERIVED_PREFIX)).toList());
+  }
+
+  /** Throws IllegalArgumentException if a client may not use {@code key}. */
+  public static void checkNotDerived(String key) {
+    if (key.startsWith(DERIVED_PREFIX)) {
+      throw new IllegalArgumentException("the prefix " + DERIVED_PREFIX + " is reserved");
+    }
   }
 
   public boolean isEmpty() {
