@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-fhir</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-migration</artifactId>
     </dependency>
     <dependency>

@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-fhir</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-testing</artifactId>
     </dependency>
     <dependency>

@@ -61,9 +61,10 @@ final class BatchReply implements BatchCall.ReplyEncoder {
     StringBuilder text = startResult(index, 200);
     appendField(text, "etag", EntityTags.formatTag(record.version()));
     appendField(text, "media_type", ContentTypes.formatHeader(record.mediaType()));
-    if (!record.indexKeys().isEmpty()) {
+    List<String> clientKeys = record.indexKeys().withoutDerivedKeys().getKeys();
+    if (!clientKeys.isEmpty()) {
       text.append("\"index_keys\":")
-          .append(new String(Json.toBytes(record.indexKeys().getKeys()), StandardCharsets.UTF_8))
+          .append(new String(Json.toBytes(clientKeys), StandardCharsets.UTF_8))
           .append(',');
     }
     finishResult(index, text, "body_base64", Base64.getEncoder().encode(record.body()));

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -190,8 +191,9 @@ final class ExportWriter {
     if (!found.mediaType().equals(MediaType.NONE)) {
       json.writeStringField("media_type", found.mediaType().getText());
     }
-    if (!found.indexKeys().isEmpty()) {
-      json.writePOJOField("index_keys", found.indexKeys().getKeys());
+    IndexKeys clientKeys = found.indexKeys().withoutDerivedKeys();
+    if (!clientKeys.isEmpty()) {
+      json.writePOJOField("index_keys", clientKeys.getKeys());
     }
     json.writeBinaryField("body_base64", found.body());
     finishLine();

@@ -104,6 +104,7 @@ final class QueryCall extends SearchCall {
   private static String checkKey(String indexKey) {
     try {
       IndexKeys.checkKey(indexKey);
+      IndexKeys.checkNotDerived(indexKey);
       return indexKey;
     } catch (IllegalArgumentException e) {
       throw new ProblemException(

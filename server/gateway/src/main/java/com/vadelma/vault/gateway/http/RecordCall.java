@@ -7,6 +7,8 @@ import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.fhir.ResourceId;
+import com.vadelma.vault.fhir.ResourceIndex;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.access.RecordAccess;
 import com.vadelma.vault.gateway.audit.AuditEvent;
@@ -39,6 +41,7 @@ class RecordCall extends ApiCall {
   private static final AsciiString SHARD_HEADER = AsciiString.cached("vadelma-shard");
   private static final AsciiString ABSENCE_HEADER = AsciiString.cached(ApiHeaders.ABSENCE_ETAG);
   private static final AsciiString INDEX_KEYS_HEADER = AsciiString.cached(IndexKeysHeader.NAME);
+  private static final AsciiString FHIR_INDEXED_HEADER = AsciiString.cached("vadelma-fhir-indexed");
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
   private static final Reply WEAK_TAG_FAILED =
       Reply.ofProblem(
@@ -55,6 +58,13 @@ class RecordCall extends ApiCall {
   private Precondition precondition = Precondition.NONE;
   private MediaType mediaType = MediaType.NONE;
   private IndexKeys indexKeys = IndexKeys.NONE;
+
+  /** They follow from the id and the body, so they are no part of a fingerprint. */
+  private List<String> derivedKeys = List.of();
+
+  /** Null unless the request stores a record whose id is that of a FHIR resource. */
+  private volatile @Nullable Boolean isIndexedResource;
+
   private IndexKeys fetchedIndexKeys = IndexKeys.NONE;
   private WriteDeadline deadline = WriteDeadline.NONE;
   private int shard = -1;
@@ -102,6 +112,7 @@ class RecordCall extends ApiCall {
     }
     context.getEnvironment().checkIndexSupport();
     try {
+      keys.forEach(IndexKeys::checkNotDerived);
       indexKeys = IndexKeys.of(Stream.concat(indexKeys.getKeys().stream(), keys.stream()).toList());
     } catch (IllegalArgumentException e) {
       throw new ProblemException(
@@ -170,7 +181,12 @@ class RecordCall extends ApiCall {
 
   private static IndexKeys parseIndexKeys(@Nullable String header) {
     try {
-      return header == null ? IndexKeys.NONE : IndexKeys.of(IndexKeysHeader.parseHeader(header));
+      if (header == null) {
+        return IndexKeys.NONE;
+      }
+      List<String> keys = IndexKeysHeader.parseHeader(header);
+      keys.forEach(IndexKeys::checkNotDerived);
+      return IndexKeys.of(keys);
     } catch (IllegalArgumentException e) {
       throw CheckedHeader.INDEX_KEYS.createFailure(
           "is invalid: " + e.getMessage() + ". Send a list such as \"patient=1\", \"mrn=42\".");
@@ -233,6 +249,37 @@ class RecordCall extends ApiCall {
 
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
+    ResourceId resourceId = action == Action.STORE ? ResourceId.parseRecordId(id) : null;
+    if (resourceId == null) {
+      routeRequest(body, exchange);
+      return;
+    }
+    parseRequest(
+        body,
+        exchange,
+        bytes -> deriveKeys(resourceId, bytes),
+        keys -> {
+          derivedKeys = keys;
+          routeRequest(body, exchange);
+        });
+  }
+
+  private List<String> deriveKeys(ResourceId resourceId, byte[] body) {
+    try {
+      List<String> keys =
+          ResourceIndex.deriveKeys(
+              resourceId, body, IndexKeys.MAX_COUNT - indexKeys.getKeys().size());
+      isIndexedResource = keys != null;
+      return keys == null ? List.of() : keys;
+    } catch (IllegalArgumentException e) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT,
+          "Searches would miss this record: %s, besides the request's own. Split the resource, or store it under an id that is not Type/id."
+              .formatted(e.getMessage()));
+    }
+  }
+
+  private void routeRequest(byte[] body, Exchange exchange) {
     RecordTag recordTag = Objects.requireNonNull(tag);
     requestBodyBytes = body.length;
     Consumer<Outcome> callback = outcome -> sendOutcome(outcome, exchange);
@@ -374,7 +421,10 @@ class RecordCall extends ApiCall {
         id,
         body,
         mediaType,
-        indexKeys,
+        derivedKeys.isEmpty()
+            ? indexKeys
+            : IndexKeys.of(
+                Stream.concat(indexKeys.getKeys().stream(), derivedKeys.stream()).toList()),
         deadline,
         getRequester());
   }
@@ -424,7 +474,7 @@ class RecordCall extends ApiCall {
   private Reply toReply(Outcome outcome, Exchange exchange) {
     return switch (outcome) {
       case Outcome.Found(long version, _, byte[] body, MediaType storedType, var storedKeys) -> {
-        fetchedIndexKeys = storedKeys;
+        fetchedIndexKeys = storedKeys.withoutDerivedKeys();
         yield exchange.tryReserve(body.length)
             ? Reply.ofRecord(version, body.length, body, storedType)
             : Reply.ofProblem(Problem.OVERLOADED);
@@ -483,6 +533,9 @@ class RecordCall extends ApiCall {
     }
     if (!fetchedIndexKeys.isEmpty() && reply.status() == 200) {
       headers.accept(INDEX_KEYS_HEADER, IndexKeysHeader.formatHeader(fetchedIndexKeys.getKeys()));
+    }
+    if (isIndexedResource != null && reply.version() != 0) {
+      headers.accept(FHIR_INDEXED_HEADER, isIndexedResource.toString());
     }
     if (absenceVersion != 0) {
       headers.accept(ABSENCE_HEADER, EntityTags.formatTag(absenceVersion));

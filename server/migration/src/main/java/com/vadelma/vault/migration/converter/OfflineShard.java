@@ -97,7 +97,8 @@ final class OfflineShard implements AutoCloseable {
   void startImport(RecordTag tag, Outcome.Found record) throws IOException, InterruptedException {
     var store =
         new Operation.Store(
-            tag, Precondition.NONE, null, record.id(), record.body(), record.mediaType());
+                tag, Precondition.NONE, null, record.id(), record.body(), record.mediaType())
+            .withIndexKeys(ConvertedKeys.deriveKeys(record));
     Runnable onDone = acquireBlocks(record.body().length);
     scheduler.execute(() -> importRecord(store, record.version(), onDone));
   }
