@@ -148,6 +148,38 @@ class IssuerTest extends FakeClusterTestBase {
     assertThat(allowedLetters).hasToString(expectedLetters);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "system/Flag.s, 1 403 403",
+    "system/Flag.r system/Patient.r, 403 403 403",
+    "system/Patient.rs, 403 1 403",
+    "user/*.read, 1 2 403",
+    "patient/*.cruds, 403 403 403",
+    "system/Patient.cruds system/Flag.cruds, 1 2 403",
+    "system/*.rd, 403 403 0"
+  })
+  void scopesGiveExactlyTheirSearchesAndOperations(String scope, String expectedResults)
+      throws Exception {
+    setIssuer(Map.of());
+    String token = signToken(key, createClaims(scope));
+    for (String type : List.of("Patient", "Flag")) {
+      var resource = Map.of("resourceType", type, "subject", Map.of("reference", "Patient/s"));
+      cluster.send(cluster.createPut(0, type + "/s", Json.toBytes(resource)));
+    }
+    var results = new StringBuilder();
+    for (var request :
+        List.of(
+            createRequest(token, "/fhir/Flag?patient=s"),
+            createRequest(token, "/fhir/Patient/s/$everything"),
+            createRequest(token, "/fhir/Patient/s/$purge").POST(BodyPublishers.noBody()))) {
+      HttpResponse<byte[]> response = cluster.send(request);
+      int status = response.statusCode();
+      results.append(status == 200 ? parseJson(response).path("entry").size() : status).append(' ');
+    }
+
+    assertThat(results.toString().strip()).isEqualTo(expectedResults);
+  }
+
   @Test
   void tokenReachesOnlyItsHospitalAndTypesInABatchAndNoOtherRoute() throws Exception {
     setIssuer(Map.of("prefix_claim", "site", "hospitals", List.of("east", "west")));

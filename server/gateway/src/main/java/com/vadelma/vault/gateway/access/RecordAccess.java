@@ -9,7 +9,9 @@ public enum RecordAccess {
   READ('r', Right.READ),
   /** A store under the caller's id, whether or not the record exists. */
   UPDATE('u', Right.WRITE),
-  DELETE('d', Right.DELETE);
+  DELETE('d', Right.DELETE),
+  /** The record's return by a FHIR search. */
+  SEARCH('s', Right.READ);
 
   final char scopeLetter;
   private final Right right;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.fhir.SearchParameters;
 import java.util.List;
 
 /** Serves the CapabilityStatement, and refuses the FHIR interactions that it does not list. */
@@ -24,31 +25,49 @@ final class FhirMetadataCall extends ApiCall {
             .createObjectNode()
             .put("resourceType", "CapabilityStatement")
             .put("status", "active")
-            .put("date", "2027-01-08")
+            .put("date", "2027-01-10")
             .put("kind", "instance")
             .put("fhirVersion", "4.0.1");
     statement.putObject("implementation").put("description", "Vadelma Vault");
     statement.putArray("format").add("json").add(FhirResource.MEDIA_TYPE);
     ObjectNode rest = statement.putArray("rest").addObject().put("mode", "server");
+    rest.put(
+        "documentation", "A search needs _id, or one value of patient, subject or identifier.");
     rest.putArray("interaction")
         .addObject()
         .put("code", "batch")
         .put("documentation", "Reads only.");
     ArrayNode resources = rest.putArray("resource");
     for (String type : FhirNames.RESOURCE_TYPES) {
-      ArrayNode interactions =
-          resources
-              .addObject()
-              .put("type", type)
-              .put("versioning", "versioned-update")
-              .put("readHistory", false)
-              .put("updateCreate", true)
-              .putArray("interaction");
-      for (String code : List.of("read", "vread", "create", "update", "delete")) {
-        interactions.addObject().put("code", code);
-      }
+      describeResource(resources.addObject(), type);
     }
     return statement;
+  }
+
+  private static void describeResource(ObjectNode resource, String type) {
+    resource
+        .put("type", type)
+        .put("versioning", "versioned-update")
+        .put("readHistory", false)
+        .put("updateCreate", true)
+        .put("conditionalCreate", false)
+        .put("conditionalUpdate", false)
+        .put("conditionalDelete", "not-supported");
+    ArrayNode interactions = resource.putArray("interaction");
+    for (String code : List.of("read", "vread", "create", "update", "delete", "search-type")) {
+      interactions.addObject().put("code", code);
+    }
+    ArrayNode parameters = resource.putArray("searchParam");
+    SearchParameters.getParameterTypes(type)
+        .forEach((name, kind) -> parameters.addObject().put("name", name).put("type", kind));
+    if (type.equals("Patient")) {
+      ArrayNode operations = resource.putArray("operation");
+      operations
+          .addObject()
+          .put("name", "everything")
+          .put("definition", "http://hl7.org/fhir/OperationDefinition/Patient-everything");
+      operations.addObject().put("name", "purge").put("definition", "urn:vadelma:operation:purge");
+    }
   }
 
   @Override

@@ -1,7 +1,5 @@
 package com.vadelma.vault.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.Json;
@@ -9,14 +7,20 @@ import com.vadelma.vault.common.Json;
 /** Expresses a {@link Problem} as a FHIR OperationOutcome. */
 final class FhirOutcomes {
   /** The body of a successful write that prefers an OperationOutcome. */
-  static final byte[] STORED =
-      """
-      {"resourceType":"OperationOutcome","issue":[{"severity":"information",\
-      "code":"informational","diagnostics":"The resource is stored."}]}\
-      """
-          .getBytes(UTF_8);
+  static final byte[] STORED = encodeInformation("The resource is stored.");
 
   private FhirOutcomes() {}
+
+  static byte[] encodeInformation(String diagnostics) {
+    ObjectNode outcome = Json.MAPPER.createObjectNode().put("resourceType", "OperationOutcome");
+    outcome
+        .putArray("issue")
+        .addObject()
+        .put("severity", "information")
+        .put("code", "informational")
+        .put("diagnostics", diagnostics);
+    return Json.toBytes(outcome);
+  }
 
   /** Returns {@code reply} with an OperationOutcome as its body if it is an error. */
   static Reply convertProblem(Reply reply) {

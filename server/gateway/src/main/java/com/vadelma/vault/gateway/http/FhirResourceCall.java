@@ -25,7 +25,7 @@ final class FhirResourceCall extends RecordCall {
   private static final MediaType STORED_TYPE = MediaType.fromText(FhirResource.MEDIA_TYPE);
   private static final AsciiString SECURITY_CONTEXT_HEADER =
       AsciiString.cached("x-security-context");
-  private static final Reply UNKNOWN_TYPE =
+  static final Reply UNKNOWN_TYPE =
       Reply.ofProblem(
           Problem.UNKNOWN_PATH,
           "The type in the URL is not a resource type of FHIR R4, and nothing was changed. Check"

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.FhirNames;
+import com.vadelma.vault.fhir.ResourceId;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * /fhir[/tenant][/metadata | /.well-known/smart-configuration | /Type[/id[/_history/version]]]
+ * /fhir[/tenant]/Type/_search
+ * /fhir[/tenant]/Patient/id/($everything | $purge)
  * </pre>
  *
  * @param idPrefix the tenant and a slash, or empty; the record id is this and {@code Type/id}
@@ -23,6 +26,8 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
   /** Any segment but an interaction or operation, so that a refusal can name an invalid id. */
   private static final String ID = "(?!(?:_history|_search)\\b|\\$|%24)[^/]++";
 
+  private static final String OPERATION = "/(?:\\$|%24)(?<operation>everything|purge)";
+
   private static final Pattern REFERENCE = Pattern.compile(TYPE + "/(.+)");
   private static final Pattern AUTHORITY = Pattern.compile("[\\w.:\\[\\]-]{1,261}");
   private static final Pattern PATH =
@@ -32,8 +37,8 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
               + FhirNames.TENANT_REGEX
               + "))?"
               + "(?:(?<metadata>/metadata)|(?<smart>/\\.well-known/smart-configuration)"
-              + "|/(?<type>%s)(?:/(?<id>%s)(?:/_history/(?<version>%s))?)?)?/?"
-                  .formatted(TYPE, ID, ID));
+              + "|/(?<type>%s)(?:(?<search>/_search)|/(?<id>%s)(?:/_history/(?<version>%s)|%s)?)?)?/?"
+                  .formatted(TYPE, ID, ID, OPERATION));
   private static final Pattern IGNORED_PARAMETER =
       Pattern.compile("|_pretty=\\w+|_format=[^&]*json[^&]*");
 
@@ -54,13 +59,57 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
     boolean isMetadata = path.group("metadata") != null;
     boolean isPost = head.method.equals("POST");
     String type = path.group("type");
-    if (type != null && (isPost || path.group("id") != null)) {
-      return new FhirResourceCall(
-          context, head, new FhirTarget(idPrefix, type, path.group("id"), path.group("version")));
+    if (type != null) {
+      return createTypeCall(
+          context,
+          head,
+          new FhirTarget(idPrefix, type, path.group("id"), path.group("version")),
+          path);
     }
     return isPost && !isMetadata
         ? new FhirBatchCall(context, head, idPrefix)
         : new FhirMetadataCall(context, head, isMetadata);
+  }
+
+  private static ApiCall createTypeCall(
+      LoopContext context, RequestHead head, FhirTarget target, Matcher path) {
+    boolean isPost = head.method.equals("POST");
+    String operation = path.group("operation");
+    if (operation != null) {
+      if (!target.type().equals("Patient")) {
+        return new FhirMetadataCall(context, head, false);
+      }
+      return operation.equals("purge")
+          ? new FhirPurgeCall(context, head, target)
+          : new FhirEverythingCall(context, head, target);
+    }
+    boolean isSearchPath = path.group("search") != null;
+    if (target.id() != null || (isPost && !isSearchPath)) {
+      return new FhirResourceCall(context, head, target);
+    }
+    return (isSearchPath ? isPost : head.isRead())
+        ? new FhirSearchCall(context, head, target)
+        : new FhirMetadataCall(context, head, false);
+  }
+
+  /** Throws {@link ProblemException} unless the path has a valid id. */
+  ResourceId toResourceId() {
+    if (id == null || !FhirNames.isValidId(id)) {
+      throw new ProblemException(
+          Problem.INVALID_ID, "A FHIR id is %s. Correct the id.".formatted(FhirNames.ID_RULE));
+    }
+    return new ResourceId(idPrefix, type, id);
+  }
+
+  /** Returns the base URL with the tenant, to which references are relative. */
+  String formatHospitalUrl(RequestHead head) {
+    return formatBaseUrl(head)
+        + (idPrefix.isEmpty() ? "" : "/" + idPrefix.substring(0, idPrefix.length() - 1));
+  }
+
+  /** Returns whether {@code pair}, an encoded {@code name=value}, changes no answer. */
+  static boolean isIgnoredParameter(String pair) {
+    return IGNORED_PARAMETER.matcher(pair).matches();
   }
 
   /** Returns whether {@code url} is {@code Type/id} with a valid id. */
@@ -85,7 +134,7 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
   static void checkQuery(RequestHead head) {
     String query =
         head.target.substring(Math.min(head.getPath().length() + 1, head.target.length()));
-    if (!Arrays.stream(query.split("&", -1)).allMatch(IGNORED_PARAMETER.asMatchPredicate())) {
+    if (!Arrays.stream(query.split("&", -1)).allMatch(FhirTarget::isIgnoredParameter)) {
       throw new ProblemException(
           Problem.INVALID_ARGUMENT,
           "Only the parameters _format=json and _pretty are supported. Remove the others.");

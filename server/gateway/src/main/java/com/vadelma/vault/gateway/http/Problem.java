@@ -12,9 +12,9 @@ public enum Problem {
   DIGEST_MISMATCH(400, "The body does not match its digest. Send the request again."),
   UNSUPPORTED_INTERACTION(
       400,
-      "Search, history, transactions and operations are not supported, since records are indexed"
-          + " only by id. Read Type/id, with the type's exact case, or send a batch of such"
-          + " reads."),
+      "This interaction is not supported, like history, transactions, conditional updates and"
+          + " deletes, and searches over all types. /fhir/metadata lists the supported ones. Check"
+          + " the case of the type."),
   UNAUTHENTICATED(
       401,
       "The token is missing, unknown, expired or revoked. Send 'Authorization: Bearer TOKEN'."),

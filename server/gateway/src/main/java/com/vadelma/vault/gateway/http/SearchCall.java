@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.http;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.directory.Posting;
 import com.vadelma.vault.directory.PostingRequest;
+import com.vadelma.vault.directory.PostingRequest.ScopeRange;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.access.RecordAccess;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
@@ -38,7 +39,7 @@ abstract class SearchCall extends ApiCall {
   }
 
   @Override
-  final boolean isReadOnly() {
+  boolean isReadOnly() {
     return true;
   }
 
@@ -47,6 +48,24 @@ abstract class SearchCall extends ApiCall {
     checkAvailability();
     admittedCaller = authenticateCaller();
     checkRight(admittedCaller, Right.READ);
+  }
+
+  final Caller getCaller() {
+    return Objects.requireNonNull(admittedCaller);
+  }
+
+  /** Returns the access that the caller needs to each returned record. */
+  RecordAccess getRequiredAccess() {
+    return RecordAccess.READ;
+  }
+
+  /** Returns ranges that have the scopes of all records that the request may return. */
+  List<ScopeRange> listScopes() {
+    return getCaller().listReadableScopes(context.getIndexHasher());
+  }
+
+  final boolean isPageOverdue() {
+    return System.nanoTime() - startNanos > MAX_PAGE_NANOS;
   }
 
   /**
@@ -79,7 +98,7 @@ abstract class SearchCall extends ApiCall {
     var request =
         new PostingRequest(
             hasher.hashKey(indexKey),
-            caller.listReadableScopes(hasher),
+            listScopes(),
             Posting.readFrom(ByteBuffer.wrap(position)),
             limit);
     var receiver = new PageReceiver(indexKey, caller, filter, exchange, onPage);
@@ -134,7 +153,7 @@ abstract class SearchCall extends ApiCall {
 
     @Override
     public boolean isMatch(Outcome.Found record) {
-      return caller.mayUseId(RecordAccess.READ, record.id()) && filter.test(record);
+      return caller.mayUseId(getRequiredAccess(), record.id()) && filter.test(record);
     }
 
     @Override
@@ -148,7 +167,7 @@ abstract class SearchCall extends ApiCall {
 
     @Override
     public boolean isOverdue() {
-      return System.nanoTime() - startNanos > MAX_PAGE_NANOS;
+      return isPageOverdue();
     }
 
     @Override
