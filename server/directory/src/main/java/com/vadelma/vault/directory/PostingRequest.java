@@ -4,10 +4,14 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Asks for the first {@code limit} postings of a key that follow {@code after} and are in one of
- * the {@code scopes}.
+ * Asks for the first {@code limit} postings of any of the keys that follow {@code after} and are in
+ * one of the {@code scopes}.
+ *
+ * @param awaitsBackup whether a shard answers only once no recovery can undo a write that it has
+ *     applied
  */
-public record PostingRequest(long keyHash, List<ScopeRange> scopes, Posting after, int limit) {
+public record PostingRequest(
+    List<Long> keyHashes, List<ScopeRange> scopes, Posting after, int limit, boolean awaitsBackup) {
   /** Bounds a task of the shard thread. */
   public static final int MAX_LIMIT = 1024;
 
@@ -21,6 +25,10 @@ public record PostingRequest(long keyHash, List<ScopeRange> scopes, Posting afte
       throw new IllegalArgumentException("limit must be 1 to " + MAX_LIMIT + ", but is " + limit);
     }
     scopes = scopes.stream().distinct().sorted(Comparator.comparingInt(ScopeRange::first)).toList();
+  }
+
+  public PostingRequest(long keyHash, List<ScopeRange> scopes, Posting after, int limit) {
+    this(List.of(keyHash), scopes, after, limit, false);
   }
 
   @Override

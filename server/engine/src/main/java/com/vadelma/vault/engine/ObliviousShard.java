@@ -129,12 +129,18 @@ public final class ObliviousShard implements Shard {
   public CompletableFuture<PostingListing> listPostings(PostingRequest request) {
     var listing = new CompletableFuture<PostingListing>();
     awaitCurrentState(
-        () ->
-            listing.complete(
-                new PostingListing(
-                    directory.listPostings(request),
-                    directory.getOwnership().listChildren(),
-                    null)),
+        () -> {
+          var postings =
+              new PostingListing(
+                  directory.listPostings(request), directory.getOwnership().listChildren(), null);
+          if (!request.awaitsBackup()) {
+            listing.complete(postings);
+          } else if (leader == null) {
+            listing.complete(PostingListing.ofRefusal(Outcome.RefusalCause.NOT_LEADER));
+          } else {
+            leader.awaitProvenBackup(() -> listing.complete(postings));
+          }
+        },
         cause -> listing.complete(PostingListing.ofRefusal(cause)));
     return listing;
   }

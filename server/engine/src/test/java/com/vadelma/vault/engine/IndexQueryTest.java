@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.directory.Posting;
+import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.PostingRequest.ScopeRange;
 import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.IndexHasher;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.storage.memory.MemoryProviders;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,56 @@ class IndexQueryTest {
       fixture.checkRecords(5);
       fixture.shards.getFirst().restartFromCheckpoint();
     }
+  }
+
+  @Test
+  void listingOfTwoKeysHasEachRecordOnceAndInOrder() {
+    storeAll(
+        Stream.of(createStore(0, 0, "a"), createStore(1, 0, "b"), createStore(2, 0, "a", "b")));
+    storeAll(Stream.of(createStore(3, 0, "c")));
+    var hasher = new IndexHasher(fixture.keyring);
+    List<Long> hashes = List.of(hasher.hashKey("a"), hasher.hashKey("b"));
+
+    List<Posting> postings =
+        fixture
+            .getDirectory(0)
+            .listPostings(new PostingRequest(hashes, ALL_SCOPES, Posting.START, 9, false));
+
+    assertThat(postings)
+        .isSorted()
+        .extracting(Posting::tag)
+        .containsExactlyInAnyOrder(computeTag(0), computeTag(1), computeTag(2));
+    assertThat(
+            fixture
+                .getDirectory(0)
+                .listPostings(
+                    new PostingRequest(hashes, ALL_SCOPES, postings.getFirst(), 1, false)))
+        .containsExactly(postings.get(1));
+  }
+
+  @Test
+  void listingThatAwaitsTheBackupEndsOnlyWithAnEarlierDelete() {
+    storeAll(Stream.of(createStore(0, 0, "a")));
+    fixture.advanceMillis(2000);
+    fixture.providers.setLatency(
+        (_, request) ->
+            request instanceof Request.Put
+                ? TimeUnit.MILLISECONDS.toNanos(300)
+                : MemoryProviders.getDefaultLatencyNanos(request));
+    var deleteOutcomes = new ArrayList<Outcome>();
+    fixture.submit(BackupFixture.createDelete(0), deleteOutcomes::add);
+    fixture.runUntil(() -> fixture.getDirectory(0).findRecord(computeTag(0)) == null);
+    var shard = fixture.shards.getFirst().shard;
+
+    var plain = shard.listPostings(new PostingRequest(1, ALL_SCOPES, Posting.START, 1));
+    var proven =
+        shard.listPostings(new PostingRequest(List.of(), List.of(), Posting.START, 1, true));
+
+    fixture.runUntil(plain::isDone);
+    assertThat(deleteOutcomes).isEmpty();
+    fixture.runUntil(proven::isDone);
+    assertThat(proven.resultNow().refusal()).isNull();
+    assertThat(deleteOutcomes).singleElement().isInstanceOf(Outcome.Deleted.class);
   }
 
   @Test

@@ -33,7 +33,7 @@ final class SplitQueries {
 
   Page fetchPage(String key, List<ScopeRange> scopes, Posting after, int limit) {
     var page = new Page();
-    new PageQuery(page, key, createRequest(key, scopes, after, limit), page).start();
+    new PageQuery(page, List.of(key), createRequest(key, scopes, after, limit), page).start();
     fixture.runUntil(() -> page.hasEnded);
     return page;
   }
@@ -92,11 +92,6 @@ final class SplitQueries {
     @Override
     public int getShardCount() {
       return fixture.shards.size();
-    }
-
-    @Override
-    public boolean isMatch(Outcome.Found record) {
-      return true;
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.vadelma.vault.fhir.ElementReader.Value;
 import com.vadelma.vault.fhir.SearchElement.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -34,9 +35,14 @@ record Criterion(BiPredicate<SearchElement, Value> predicate, @Nullable String i
     return parts;
   }
 
+  static List<String> splitToken(String text) {
+    return splitText(text, '|').stream()
+        .map(part -> ESCAPE.matcher(part).replaceAll("$1"))
+        .toList();
+  }
+
   static Criterion parseToken(String text) {
-    List<String> parts =
-        splitText(text, '|').stream().map(part -> ESCAPE.matcher(part).replaceAll("$1")).toList();
+    List<String> parts = splitToken(text);
     if (parts.size() > 2 || parts.stream().allMatch(String::isEmpty)) {
       throw new IllegalArgumentException("must be code, system|code, |code or system|");
     }
@@ -58,7 +64,7 @@ record Criterion(BiPredicate<SearchElement, Value> predicate, @Nullable String i
   }
 
   /** {@code type} is that of an id without one, or null for any. */
-  static Criterion parseReference(String text, @Nullable String type, String baseUrl) {
+  static Criterion parseReference(String text, @Nullable String type, Set<String> baseUrls) {
     Reference target =
         FhirNames.isValidId(text) ? new Reference("", type, text) : Reference.parseText(text);
     if (target == null || !target.mayHaveType(type) || text.contains("/_history/")) {
@@ -70,7 +76,7 @@ record Criterion(BiPredicate<SearchElement, Value> predicate, @Nullable String i
         (element, value) -> {
           Reference reference = Reference.parseText(value.reference);
           return reference != null
-              && reference.matchesReference(target, baseUrl)
+              && reference.matchesReference(target, baseUrls)
               && element.qualifiers().stream().allMatch(reference::mayHaveType);
         },
         target.id());

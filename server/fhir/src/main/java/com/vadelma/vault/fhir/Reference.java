@@ -1,6 +1,7 @@
 package com.vadelma.vault.fhir;
 
 import com.vadelma.vault.common.FhirNames;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +43,15 @@ record Reference(String baseUrl, @Nullable String type, String id) {
     return type == null || otherType == null || type.equals(otherType);
   }
 
-  /** Returns whether both name one resource, as seen by the server at {@code ownBaseUrl}. */
-  boolean matchesReference(Reference other, String ownBaseUrl) {
+  /** Returns whether both name one resource, as seen by the server with {@code ownBaseUrls}. */
+  boolean matchesReference(Reference other, Set<String> ownBaseUrls) {
     return id.equals(other.id)
         && mayHaveType(other.type)
-        && resolveBaseUrl(ownBaseUrl).equals(other.resolveBaseUrl(ownBaseUrl));
+        && (baseUrl.equals(other.baseUrl) || (isLocal(ownBaseUrls) && other.isLocal(ownBaseUrls)));
   }
 
-  private String resolveBaseUrl(String ownBaseUrl) {
-    return baseUrl.isEmpty() ? ownBaseUrl : baseUrl;
+  private boolean isLocal(Set<String> ownBaseUrls) {
+    return baseUrl.isEmpty() || ownBaseUrls.contains(baseUrl);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +21,19 @@ import org.jspecify.annotations.Nullable;
  * vadelma:r:[hospital/]:ID      a Patient's own id; a patient of the compartment; patient, subject
  * vadelma:i:[hospital/]:VALUE   an identifier, of any system
  * vadelma:h:[hospital/]:SHA256  the same, if the value is long or not ASCII
+ * vadelma:R:[hospital/]         the overflow key, which replaces all keys r if they do not fit
+ * vadelma:I:[hospital/]         the same for the keys i and h
  * </pre>
  *
- * A key selects candidates, and a search checks types and systems in the fetched resource.
+ * A key and its overflow key select candidates, and a search checks types and systems in the
+ * fetched resource.
  */
 public final class ResourceIndex {
   static final String IDENTIFIER = "identifier";
   static final Set<String> REFERENCE_PARAMETERS = Set.of("patient", "subject");
 
+  private static final String REFERENCE_OVERFLOW = IndexKeys.DERIVED_PREFIX + "R:";
+  private static final String IDENTIFIER_OVERFLOW = IndexKeys.DERIVED_PREFIX + "I:";
   private static final int MAX_PLAIN_IDENTIFIER_LENGTH = 64;
   private static final Map<String, ElementReader> READERS = new ConcurrentHashMap<>();
 
@@ -36,33 +42,46 @@ public final class ResourceIndex {
   /**
    * Returns the keys, or null unless {@code body} is a JSON resource of the type of {@code id}.
    *
-   * @throws IllegalArgumentException if there are more than {@code maxKeyCount}
+   * @throws IllegalArgumentException if even the overflow keys, at most two, exceed {@code
+   *     maxKeyCount}
    */
   public static @Nullable List<String> deriveKeys(ResourceId id, byte[] body, int maxKeyCount) {
-    var keys = new LinkedHashSet<String>();
+    var references = new LinkedHashSet<String>();
+    var identifiers = new LinkedHashSet<String>();
     if (id.type().equals(Reference.PATIENT)) {
-      keys.add(formatReferenceKey(id.idPrefix(), id.id()));
+      references.add(formatReferenceKey(id.idPrefix(), id.id()));
     }
     boolean isResource =
         getReader(id.type())
             .readValues(
                 body,
                 (element, value) -> {
+                  Set<String> keys =
+                      element.parameter().equals(IDENTIFIER) ? identifiers : references;
                   String key =
                       keys.size() > maxKeyCount ? null : findKey(id.idPrefix(), element, value);
                   if (key != null) {
                     keys.add(key);
                   }
                 });
-    if (isResource && keys.size() > maxKeyCount) {
-      throw new IllegalArgumentException(
-          "a resource of type %s needs more than %d index keys, one for each identifier, patient and subject"
-              .formatted(id.type(), maxKeyCount));
-    }
-    return isResource ? List.copyOf(keys) : null;
+    return isResource ? limitKeys(id.idPrefix(), references, identifiers, maxKeyCount) : null;
   }
 
-  private static ElementReader getReader(String resourceType) {
+  /** Keeps the references if it can, since every chart fetches the resources that lose theirs. */
+  private static List<String> limitKeys(
+      String idPrefix, Set<String> references, Set<String> identifiers, int maxKeyCount) {
+    for (Set<String> referenceKeys : List.of(references, Set.of(REFERENCE_OVERFLOW + idPrefix))) {
+      for (Set<String> identifierKeys :
+          List.of(identifiers, Set.of(IDENTIFIER_OVERFLOW + idPrefix))) {
+        if (referenceKeys.size() + identifierKeys.size() <= maxKeyCount) {
+          return Stream.concat(referenceKeys.stream(), identifierKeys.stream()).toList();
+        }
+      }
+    }
+    throw new IllegalArgumentException("the keys exceed maxKeyCount, which is " + maxKeyCount);
+  }
+
+  static ElementReader getReader(String resourceType) {
     return READERS.computeIfAbsent(
         resourceType,
         type ->
@@ -96,12 +115,20 @@ public final class ResourceIndex {
         : null;
   }
 
-  /** Returns the key of the resources that reference a resource with {@code id}. */
+  /** Returns keys of which each resource that references a resource with {@code id} has one. */
+  public static List<String> listReferenceKeys(String idPrefix, String id) {
+    return List.of(formatReferenceKey(idPrefix, id), REFERENCE_OVERFLOW + idPrefix);
+  }
+
+  static List<String> listIdentifierKeys(String idPrefix, String value) {
+    return List.of(formatIdentifierKey(idPrefix, value), IDENTIFIER_OVERFLOW + idPrefix);
+  }
+
   public static String formatReferenceKey(String idPrefix, String id) {
     return IndexKeys.DERIVED_PREFIX + "r:" + idPrefix + ":" + id;
   }
 
-  static String formatIdentifierKey(String idPrefix, String value) {
+  private static String formatIdentifierKey(String idPrefix, String value) {
     if (value.length() <= MAX_PLAIN_IDENTIFIER_LENGTH
         && value.chars().allMatch(character -> character <= '~')) {
       return IndexKeys.DERIVED_PREFIX + "i:" + idPrefix + ":" + value;
@@ -112,26 +139,5 @@ public final class ResourceIndex {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
-  }
-
-  /** Returns whether the resource is {@code patient}, or in its compartment. */
-  public static boolean isInCompartment(
-      ResourceId patient, String baseUrl, ResourceId id, byte[] body) {
-    if (id.equals(patient) || !id.idPrefix().equals(patient.idPrefix())) {
-      return id.equals(patient);
-    }
-    var target = new Reference("", Reference.PATIENT, patient.id());
-    boolean[] isMember = {false};
-    return getReader(id.type())
-            .readValues(
-                body,
-                (element, value) -> {
-                  Reference reference = Reference.parseText(value.reference);
-                  isMember[0] |=
-                      element.isInCompartment()
-                          && reference != null
-                          && reference.matchesReference(target, baseUrl);
-                })
-        && isMember[0];
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,25 +20,28 @@ public final class ResourceSearch {
 
   private final String idPrefix;
   private final String type;
-  private final String baseUrl;
+  private final Set<String> baseUrls;
   private final List<Condition> conditions = new ArrayList<>();
   private final ElementReader reader;
   private @Nullable List<String> ids;
-  private @Nullable String indexKey;
+  private List<String> indexKeys = List.of();
   private int valueCount;
 
   /**
-   * Parses the decoded {@code parameters} of a search at {@code baseUrl}. The messages of both
-   * exceptions are for the client, and quote no value.
+   * Parses the decoded {@code parameters} of a search at one of {@code baseUrls}. The messages of
+   * both exceptions are for the client, and quote no value.
    *
    * @throws IllegalArgumentException if a value is invalid
    * @throws UnsupportedOperationException if a parameter is not supported, or none is indexed
    */
   public ResourceSearch(
-      String idPrefix, String type, String baseUrl, List<Map.Entry<String, String>> parameters) {
+      String idPrefix,
+      String type,
+      Set<String> baseUrls,
+      List<Map.Entry<String, String>> parameters) {
     this.idPrefix = idPrefix;
     this.type = type;
-    this.baseUrl = baseUrl;
+    this.baseUrls = baseUrls;
     for (Map.Entry<String, String> parameter : parameters) {
       try {
         addCondition(parameter.getKey(), Criterion.splitText(parameter.getValue(), ','));
@@ -46,7 +50,7 @@ public final class ResourceSearch {
             describeParameter(parameter.getKey()) + " " + e.getMessage() + ". Correct it.", e);
       }
     }
-    if (ids == null && indexKey == null) {
+    if (ids == null && indexKeys.isEmpty()) {
       throw new UnsupportedOperationException(
           "A search needs _id, or exactly one value of patient, subject or identifier, since only"
               + " those are indexed. Add one.");
@@ -60,6 +64,16 @@ public final class ResourceSearch {
                         conditions.stream()
                             .anyMatch(each -> each.parameter().equals(element.parameter())))
                 .toList());
+  }
+
+  /**
+   * Returns the system and the value in {@code token}, or null unless it has exactly one of each.
+   */
+  public static @Nullable List<String> parseIdentifier(String token) {
+    List<String> parts = Criterion.splitToken(token);
+    return Criterion.splitText(token, ',').size() == 1 && parts.size() == 2 && !parts.contains("")
+        ? parts
+        : null;
   }
 
   private static String describeParameter(String name) {
@@ -96,16 +110,16 @@ public final class ResourceSearch {
                     switch (parameterType) {
                       case "token" -> Criterion.parseToken(value);
                       case "date" -> Criterion.parseDate(value);
-                      default -> Criterion.parseReference(value, targetType, baseUrl);
+                      default -> Criterion.parseReference(value, targetType, baseUrls);
                     })
             .toList();
     conditions.add(new Condition(parameter, alternatives));
     String text = alternatives.size() == 1 ? alternatives.getFirst().indexedText() : null;
     // Prefers a patient, since an identifier such as "1" can be in many systems.
     if (text != null && ResourceIndex.REFERENCE_PARAMETERS.contains(parameter)) {
-      indexKey = ResourceIndex.formatReferenceKey(idPrefix, text);
-    } else if (text != null && indexKey == null && parameter.equals(ResourceIndex.IDENTIFIER)) {
-      indexKey = ResourceIndex.formatIdentifierKey(idPrefix, text);
+      indexKeys = ResourceIndex.listReferenceKeys(idPrefix, text);
+    } else if (text != null && indexKeys.isEmpty() && parameter.equals(ResourceIndex.IDENTIFIER)) {
+      indexKeys = ResourceIndex.listIdentifierKeys(idPrefix, text);
     }
   }
 
@@ -116,13 +130,13 @@ public final class ResourceSearch {
     ids = (ids == null ? values : ids).stream().filter(values::contains).distinct().toList();
   }
 
-  /** Returns the ids of the candidates, or null if {@link #getIndexKey} selects them. */
+  /** Returns the ids of the candidates, or null if {@link #getIndexKeys} select them. */
   public @Nullable List<String> getIds() {
     return ids;
   }
 
-  public @Nullable String getIndexKey() {
-    return indexKey;
+  public List<String> getIndexKeys() {
+    return indexKeys;
   }
 
   /** Returns whether a candidate is in the result. */

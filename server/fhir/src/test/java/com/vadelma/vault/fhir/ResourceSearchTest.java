@@ -8,6 +8,9 @@ import com.vadelma.vault.crypto.IndexKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +25,7 @@ class ResourceSearchTest {
             .map(pair -> pair.split("=", 2))
             .map(parts -> Map.entry(parts[0], parts[1]))
             .toList();
-    return new ResourceSearch("north/", type, BASE_URL, parameters);
+    return new ResourceSearch("north/", type, Set.of(BASE_URL), parameters);
   }
 
   private static byte[] encodeJson(String json) {
@@ -82,7 +85,7 @@ class ResourceSearchTest {
     assertThat(search.matchesResource(id, body)).isEqualTo(isExpected);
     assertThat(search.matchesResource(new ResourceId("south/", type, "a"), body)).isFalse();
     if (isExpected && search.getIds() == null) {
-      assertThat(ResourceIndex.deriveKeys(id, body, 16)).contains(search.getIndexKey());
+      assertThat(ResourceIndex.deriveKeys(id, body, 16)).contains(search.getIndexKeys().getFirst());
     }
   }
 
@@ -117,7 +120,7 @@ class ResourceSearchTest {
   @Test
   void numberOfValuesIsBounded() {
     String query = "patient=1&code=a" + ",a".repeat(ResourceSearch.MAX_VALUE_COUNT - 2);
-    assertThat(parseSearch("Observation", query).getIndexKey()).isNotNull();
+    assertThat(parseSearch("Observation", query).getIndexKeys().getFirst()).isNotNull();
     assertThatThrownBy(() -> parseSearch("Observation", query + ",a")).hasMessageContaining("256");
   }
 
@@ -138,6 +141,41 @@ class ResourceSearchTest {
             "vadelma:r:n/:2",
             "vadelma:i:n/:m",
             "vadelma:h:n/:44f8354494a5ba03ba1792a8d3e9c534c47a9181980fde7a3f44b06ef2ae7c7f");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "15, 1, 16, 16, ''",
+    "15, 2, 16, 16, vadelma:I:n/",
+    "16, 1, 16, 2, vadelma:R:n/",
+    "17, 0, 16, 1, vadelma:R:n/",
+    "0, 17, 16, 1, vadelma:I:n/",
+    "17, 16, 16, 2, vadelma:R:n/ vadelma:I:n/",
+    "2, 2, 2, 2, vadelma:R:n/ vadelma:I:n/"
+  })
+  void overflowKeyReplacesOnlyTheKindThatDoesNotFit(
+      int memberCount,
+      int identifierCount,
+      int maxKeyCount,
+      int expectedCount,
+      String overflowKeys) {
+    byte[] body =
+        encodeJson(
+            "{'resourceType':'Group','member':[%s],'identifier':[%s]}"
+                .formatted(
+                    repeatElement("{'entity':{'reference':'Patient/%d'}}", memberCount),
+                    repeatElement("{'value':'%d'}", identifierCount)));
+
+    List<String> keys =
+        ResourceIndex.deriveKeys(new ResourceId("n/", "Group", "1"), body, maxKeyCount);
+
+    assertThat(keys).hasSize(expectedCount);
+    assertThat(keys.stream().filter(key -> key.endsWith("/")).collect(Collectors.joining(" ")))
+        .isEqualTo(overflowKeys);
+  }
+
+  private static String repeatElement(String format, int count) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(","));
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.Posting;
 import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.IndexHasher;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.PostingListing;
@@ -33,12 +34,14 @@ final class FakeShard implements Shard {
     private final Map<IdempotencyKey, FirstResult> firstResults = new HashMap<>();
     private long lastVersion;
     volatile long delayNanos;
+    volatile IndexHasher hasher;
     volatile Outcome.RefusalCause listingRefusal;
     volatile List<Integer> unreachableProviders = List.of();
     volatile List<Integer> children = List.of();
     volatile int oldestKeyGeneration = 1;
     volatile int followerKeyGenerationLag;
     volatile boolean isStatusFailing;
+    volatile boolean isBackupLate;
     volatile CompletableFuture<Long> abandonedSlots = CompletableFuture.completedFuture(0L);
     volatile UnaryOperator<Outcome> outcomeEditor = UnaryOperator.identity();
 
@@ -60,11 +63,20 @@ final class FakeShard implements Shard {
           .toList();
     }
 
-    /** Lists each record that has any key, as if all hashes collided. */
+    /** Without a {@link #hasher}, lists each record that has any key, as if all hashes collided. */
     synchronized PostingListing listPostings(PostingRequest request) {
+      if (request.awaitsBackup() && isBackupLate) {
+        return PostingListing.ofRefusal(Outcome.RefusalCause.PROVIDER_UNAVAILABLE);
+      }
       List<Posting> postings =
           records.entrySet().stream()
-              .filter(entry -> !entry.getValue().indexKeys().isEmpty())
+              .filter(
+                  entry ->
+                      entry.getValue().indexKeys().getKeys().stream()
+                          .anyMatch(
+                              key ->
+                                  hasher == null
+                                      || request.keyHashes().contains(hasher.hashKey(key))))
               .map(entry -> new Posting(0, entry.getKey()))
               .filter(posting -> posting.compareTo(request.after()) > 0)
               .sorted()

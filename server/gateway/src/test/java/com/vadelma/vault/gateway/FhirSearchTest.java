@@ -9,89 +9,18 @@ import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Searches, {@code $everything} and {@code $purge}. Each test has its own hospital or patient. */
-class FhirSearchTest extends FakeClusterTestBase {
-  private static byte[] encodeResource(String recordId, String members) {
-    String[] segments = recordId.split("/", -1);
-    return "{'resourceType':'%s','id':'%s'%s}"
-        .formatted(
-            segments[segments.length - 2],
-            segments[segments.length - 1],
-            members.isEmpty() ? "" : "," + members)
-        .replace('\'', '"')
-        .getBytes(UTF_8);
-  }
-
-  private static String formatSubject(String reference) {
-    return "'subject':{'reference':'" + reference + "'}";
-  }
-
-  private HttpRequest.Builder createUpdate(String recordId, String members) {
-    return cluster
-        .createRequest(1, "/fhir/" + recordId)
-        .PUT(BodyPublishers.ofByteArray(encodeResource(recordId, members)));
-  }
-
-  private void storeResource(String recordId, String members) throws IOException {
-    assertThat(cluster.send(createUpdate(recordId, members)).statusCode()).isIn(200, 201);
-  }
-
-  private List<String> storeObservations(String hospital, int count) throws IOException {
-    List<String> ids =
-        IntStream.range(0, count).mapToObj(index -> hospital + "/Observation/" + index).toList();
-    for (String id : ids) {
-      storeResource(id, formatSubject("Patient/1") + ",'status':'final'");
-    }
-    return ids;
-  }
-
-  private HttpResponse<byte[]> sendGet(String subpath) throws IOException {
-    return cluster.send(cluster.createRequest(2, "/fhir/" + subpath));
-  }
-
-  private HttpRequest.Builder createFhirPost(String subpath, String body) {
-    return cluster.createRequest(2, "/fhir/" + subpath).POST(BodyPublishers.ofString(body));
-  }
-
-  private List<String> listMatches(String subpath) throws IOException {
-    return listMatches(cluster.createRequest(2, "/fhir/" + subpath));
-  }
-
-  /** Follows the next links, and returns the record ids of the entries. */
-  private List<String> listMatches(HttpRequest.Builder request) throws IOException {
-    HttpResponse<byte[]> response = cluster.send(request);
-    assertThat(response.statusCode()).as(new String(response.body(), UTF_8)).isEqualTo(200);
-    JsonNode bundle = parseJson(response);
-    assertThat(bundle.path("type").asText()).isEqualTo("searchset");
-    var ids = new ArrayList<String>();
-    for (JsonNode entry : bundle.path("entry")) {
-      assertThat(entry.at("/resource/meta/versionId").asText()).hasSize(16);
-      ids.add(entry.path("fullUrl").asText().replaceFirst(".*?/fhir/", ""));
-    }
-    for (JsonNode link : bundle.path("link")) {
-      if (link.path("relation").asText().equals("next")) {
-        assertThat(bundle.has("total")).isFalse();
-        ids.addAll(listMatches(request.uri(URI.create(link.path("url").asText())).GET()));
-      }
-    }
-    return ids;
-  }
-
+class FhirSearchTest extends FhirLookupTestBase {
   @Test
   void everyKindOfStoreIsFoundInItsOwnHospitalOnly() throws IOException {
     String subject = formatSubject("Patient/1");
@@ -162,21 +91,33 @@ class FhirSearchTest extends FakeClusterTestBase {
   }
 
   @Test
-  void resourceWithTooManyKeysIsRefused() throws IOException {
-    String id = "limit/Group/1";
-    storeResource(id, formatMembers(16));
-    long writeCount = cluster.store.countWrites();
+  void resourceWithTooManyKeysIsStoredAndFound() throws IOException {
+    storeResource("limit/Group/small", formatMembers(16));
+    storeResource("limit/Group/large", formatMembers(5000) + ",'identifier':[{'value':'g'}]");
+    storeResource(
+        "limit/Patient/15",
+        IntStream.range(0, 20)
+            .mapToObj(index -> "{'value':'" + index + "'}")
+            .collect(Collectors.joining(",", "'identifier':[", "]")));
 
-    for (var request :
-        List.of(
-            createUpdate(id, formatMembers(17)),
-            createUpdate(id, formatMembers(16)).header("Vadelma-Index-Keys", "\"own\""),
-            cluster.createPut(0, id, encodeResource(id, formatMembers(17))))) {
-      assertThat(cluster.send(request).statusCode()).isEqualTo(400);
-    }
+    assertThat(listMatches("limit/Patient/15/$everything?_count=1"))
+        .containsExactlyInAnyOrder("limit/Group/small", "limit/Group/large", "limit/Patient/15");
+    assertThat(listMatches("limit/Patient/4999/$everything")).containsExactly("limit/Group/large");
+    assertThat(listMatches("limit/Patient/5000/$everything")).isEmpty();
+    assertThat(listMatches("limit/Group?identifier=g")).containsExactly("limit/Group/large");
+    assertThat(listMatches("limit/Patient?identifier=19")).containsExactly("limit/Patient/15");
+    assertThat(listMatches("limit/Patient?identifier=20")).isEmpty();
+  }
 
-    assertThat(cluster.store.countWrites()).isEqualTo(writeCount);
-    assertThat(listMatches("limit/Patient/15/$everything")).containsExactly(id);
+  @Test
+  void resourceWhoseOwnKeysLeaveNoRoomIsRefused() throws IOException {
+    String keys =
+        IntStream.range(0, IndexKeys.MAX_COUNT)
+            .mapToObj(index -> "\"" + index + "\"")
+            .collect(Collectors.joining(","));
+    var update = createUpdate("full/Patient/1", "").header("Vadelma-Index-Keys", keys);
+    assertThat(cluster.send(update).statusCode()).isEqualTo(400);
+    assertThat(sendGet("full/Patient/1").statusCode()).isEqualTo(404);
   }
 
   @Test
@@ -195,10 +136,10 @@ class FhirSearchTest extends FakeClusterTestBase {
   }
 
   @Test
-  void identifierAndOwnUrlAreDecoded() throws IOException {
+  void identifierIsDecodedAndAnyGatewaysUrlIsLocal() throws IOException {
     storeResource("mrn/Patient/1", "'identifier':[{'system':'urn:a','value':'\u00e4 1&'}]");
     storeResource("mrn/Patient/2", "'identifier':[{'system':'urn:b','value':'\u00e4 1&'}]");
-    String baseUrl = cluster.createRequest(2, "/fhir/mrn").build().uri().toString();
+    String baseUrl = cluster.createRequest(0, "/fhir/mrn").build().uri().toString();
     storeResource("mrn/Flag/own", formatSubject(baseUrl + "/Patient/1"));
     storeResource("mrn/Flag/foreign", formatSubject("https://example.org/Patient/1"));
 
@@ -230,26 +171,6 @@ class FhirSearchTest extends FakeClusterTestBase {
     assertThat(new String(response.body(), UTF_8))
         .contains("OperationOutcome")
         .doesNotContain("secret");
-  }
-
-  @Test
-  void conditionalWritesAndParametersOfAPurgeAreRefused() throws IOException {
-    storeResource("conditional/Patient/1", "'identifier':[{'value':'a'}]");
-    String body = "{\"resourceType\":\"Patient\"}";
-    String path = "conditional/Patient?identifier=a";
-    for (var request :
-        List.of(
-            createFhirPost("conditional/Patient", body).header("If-None-Exist", "identifier=a"),
-            createFhirPost(path, "").PUT(BodyPublishers.ofString(body)),
-            createFhirPost(path, "").DELETE(),
-            createFhirPost("conditional/Patient/1/$purge?_type=Flag", ""),
-            createFhirPost(
-                "conditional/Patient/1/$purge",
-                "{\"resourceType\":\"Parameters\",\"parameter\":[{\"name\":\"dryRun\"}]}"))) {
-      assertThat(cluster.send(request).statusCode()).isEqualTo(400);
-    }
-    assertThat(sendGet("conditional/Patient/1/$purge").statusCode()).isEqualTo(405);
-    assertThat(listMatches(path)).containsExactly("conditional/Patient/1");
   }
 
   @Test
@@ -297,99 +218,6 @@ class FhirSearchTest extends FakeClusterTestBase {
     assertThat(listAuditedIds(AuditEvent.Action.FETCH, "audit/"))
         .containsExactlyInAnyOrder(
             "audit/Observation/0", "audit/Observation/1", "audit/Observation/0");
-  }
-
-  private List<String> listAuditedIds(AuditEvent.Action action, String idPrefix)
-      throws IOException {
-    return readAuditLog(2).stream()
-        .filter(event -> event.action() == action && event.id().startsWith(idPrefix))
-        .map(AuditEvent::id)
-        .toList();
-  }
-
-  @Test
-  void everythingListsAndPurgeDeletesExactlyTheCompartment() throws IOException {
-    var ids = new ArrayList<>(storeObservations("purge", 150));
-    ids.addAll(List.of("purge/Patient/1", "purge/Appointment/1"));
-    storeResource("purge/Patient/1", "");
-    storeResource("purge/Appointment/1", "'participant':[{'actor':{'reference':'urn:uuid:1'}}]");
-    storeResource("purge/Flag/group", formatSubject("Group/1"));
-    storeResource("purge/Flag/foreign", formatSubject("https://example.org/Patient/1"));
-    storeResource("kept/Flag/1", formatSubject("Patient/1"));
-
-    assertThat(listMatches("purge/Patient/1/$everything")).containsExactlyInAnyOrderElementsOf(ids);
-    String parameters = "{\"resourceType\":\"Parameters\"}";
-    assertThat(
-            listMatches(
-                createFhirPost("purge/Patient/1/%24everything?_type=Appointment", parameters)))
-        .containsExactly("purge/Appointment/1");
-    assertThat(cluster.send(createFhirPost("purge/Patient/1/$purge", "")).statusCode())
-        .isEqualTo(200);
-
-    for (String id : ids) {
-      assertThat(sendGet(id).statusCode()).isEqualTo(404);
-    }
-    for (String id : List.of("purge/Flag/group", "purge/Flag/foreign", "kept/Flag/1")) {
-      assertThat(sendGet(id).statusCode()).isEqualTo(200);
-    }
-    FakeCluster.waitUntil(
-        () -> listAuditedIds(AuditEvent.Action.DELETE, "purge/").size() >= ids.size());
-    assertThat(listAuditedIds(AuditEvent.Action.DELETE, "purge/"))
-        .containsExactlyInAnyOrderElementsOf(ids);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void purgeJudgesAResourceThatChangesMeanwhileByItsNewVersion(int newPatient) throws IOException {
-    String id = "race" + newPatient + "/Flag/1";
-    storeResource(id, formatSubject("Patient/" + newPatient));
-    var isFirstFetch = new AtomicBoolean(true);
-    String patientKey = "vadelma:r:race" + newPatient + "/:1";
-    // The first fetch returns an earlier version, which belonged to patient 1.
-    cluster.store.outcomeEditor =
-        outcome ->
-            outcome instanceof Outcome.Found found
-                    && new String(found.id(), UTF_8).equals(id)
-                    && isFirstFetch.getAndSet(false)
-                ? new Outcome.Found(
-                    found.version() + 1000,
-                    found.id(),
-                    encodeResource(id, formatSubject("Patient/1")),
-                    found.mediaType(),
-                    IndexKeys.of(List.of(patientKey)))
-                : outcome;
-
-    var response = cluster.send(createFhirPost("race" + newPatient + "/Patient/1/$purge", ""));
-
-    assertThat(response.statusCode()).isEqualTo(200);
-    assertThat(isFirstFetch).isFalse();
-    assertThat(sendGet(id).statusCode()).isEqualTo(newPatient == 1 ? 404 : 200);
-  }
-
-  @Test
-  void interruptedPurgeIsNoRefusalAndKeepsThePatientUntilItIsRepeated() throws IOException {
-    storeObservations("partial", 70);
-    storeResource("partial/Patient/1", "");
-    var deleteCount = new AtomicInteger();
-    cluster.store.outcomeEditor =
-        outcome -> {
-          if (outcome instanceof Outcome.Deleted) {
-            deleteCount.incrementAndGet();
-          }
-          return outcome instanceof Outcome.Found && deleteCount.get() > 0
-              ? new Outcome.Refused(Outcome.RefusalCause.OVERLOADED)
-              : outcome;
-        };
-    var purge = createFhirPost("partial/Patient/1/$purge", "");
-
-    assertThat(cluster.send(purge).statusCode()).isEqualTo(504);
-
-    cluster.store.outcomeEditor = outcome -> outcome;
-    assertThat(listMatches("partial/Patient/1/$everything"))
-        .hasSize(7)
-        .contains("partial/Patient/1");
-    assertThat(cluster.send(purge).statusCode()).isEqualTo(200);
-    assertThat(listMatches("partial/Patient/1/$everything")).isEmpty();
   }
 
   @Test

@@ -25,6 +25,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Release;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.gateway.access.Authenticator;
 import com.vadelma.vault.gateway.access.TokenRefusedException;
 import java.io.IOException;
@@ -146,6 +147,11 @@ class IssuerTest extends FakeClusterTestBase {
     }
 
     assertThat(allowedLetters).hasToString(expectedLetters);
+  }
+
+  @Override
+  ShardSettings.Engine getEngine() {
+    return ShardSettings.Engine.OBLIVIOUS;
   }
 
   @ParameterizedTest

@@ -3,15 +3,20 @@ package com.vadelma.vault.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.engine.backup.ShardRecovery;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +47,34 @@ class ConvertedFixtureTest {
       assertThat(cluster.listExtents(Engine.PAGED)).isNotEmpty().isEqualTo(pagedExtents);
       checkCluster(cluster);
     }
+  }
+
+  /** The archives hold no FHIR resources, so the paged engine first stores some. */
+  @Test
+  void convertedResourcesAreFoundBySearches() throws Exception {
+    try (var cluster = InProcessCluster.openFixture("0.4.0")) {
+      VaultClient pagedClient = cluster.startGateways();
+      var patient = Map.of("resourceType", "Patient", "identifier", List.of(Map.of("value", "42")));
+      pagedClient.put("Patient/found", Json.toBytes(patient));
+      var members =
+          Stream.concat(Stream.of("found"), IntStream.range(0, 20).boxed())
+              .map(id -> Map.of("entity", Map.of("reference", "Patient/" + id)))
+              .toList();
+      pagedClient.put(
+          "Group/large", Json.toBytes(Map.of("resourceType", "Group", "member", members)));
+      cluster.stopGateways();
+
+      cluster.convertCluster(InProcessCluster.OPTIONS);
+
+      VaultClient client = cluster.startGateways();
+      assertThat(listMatches(client, "Patient?identifier=42")).containsExactly("found");
+      assertThat(listMatches(client, "Patient/found/$everything"))
+          .containsExactlyInAnyOrder("found", "large");
+    }
+  }
+
+  private static List<String> listMatches(VaultClient client, String search) {
+    return client.call(ApiRequest.of("GET", "/fhir/" + search)).parseJson().findValuesAsText("id");
   }
 
   /** Without {@code UNPAUSED_NODE_NAME}, only a fallback batch holds the last delete. */

@@ -173,9 +173,10 @@ class FhirClientTest {
   }
 
   @Test
-  void searchAndConditionalCreateGetAnOperationOutcome() {
+  void searchAndConditionalCreateByNameGetAnOperationOutcome() {
     assertThatThrownBy(() -> client.search().byUrl("Patient?name=a").execute())
-        .hasMessageContaining("Search")
+        .hasMessageContaining(
+            TestCluster.IS_OBLIVIOUS ? "name is not supported" : "oblivious engine")
         .isInstanceOfSatisfying(
             InvalidRequestException.class,
             failure ->
@@ -191,7 +192,8 @@ class FhirClientTest {
                     .resource(new Patient().setActive(true))
                     .conditionalByUrl("Patient?name=a")
                     .execute())
-        .hasMessageContaining("If-None-Exist");
+        .hasMessageContaining(
+            TestCluster.IS_OBLIVIOUS ? "identifier=system|value" : "oblivious engine");
   }
 
   @Test

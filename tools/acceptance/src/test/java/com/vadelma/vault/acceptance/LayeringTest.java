@@ -57,6 +57,7 @@ class LayeringTest {
     "common, network",
     "crypto, ''",
     "directory, ''",
+    "fhir, common crypto",
     "client, network",
     "protocol, network common",
     "provider, network common protocol",
@@ -65,9 +66,9 @@ class LayeringTest {
     "shard, network common crypto protocol consensus directory",
     "storage, common crypto protocol directory",
     "engine, common crypto protocol consensus directory shard storage",
-    "migration, common crypto protocol consensus directory shard storage engine",
+    "migration, common crypto fhir protocol consensus directory shard storage engine",
     "gateway, network common crypto protocol consensus directory shard storage engine migration"
-        + " postgresql",
+        + " postgresql fhir",
     "deployment, common crypto client",
     "bench, client"
   })

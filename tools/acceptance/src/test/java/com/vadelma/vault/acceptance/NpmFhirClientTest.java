@@ -20,12 +20,16 @@ class NpmFhirClientTest {
   @TempDir private static Path projectDirectory;
 
   @BeforeAll
-  static void installClients() throws IOException {
-    for (String name : List.of(".npmrc", "package.json", "package-lock.json", "driver.js")) {
-      Files.copy(SOURCE_DIRECTORY.resolve(name), projectDirectory.resolve(name));
+  static void createProject() throws IOException {
+    installClients(projectDirectory, "driver.js");
+  }
+
+  static void installClients(Path directory, String scriptName) throws IOException {
+    for (String name : List.of(".npmrc", "package.json", "package-lock.json", scriptName)) {
+      Files.copy(SOURCE_DIRECTORY.resolve(name), directory.resolve(name));
     }
     var install = new ProcessBuilder("npm", "ci", "--prefer-offline");
-    CommandResult.run(install.directory(projectDirectory.toFile()), new byte[0]).assertSuccess();
+    CommandResult.run(install.directory(directory.toFile()), new byte[0]).assertSuccess();
   }
 
   @ParameterizedTest

@@ -122,12 +122,7 @@ final class QueryClient implements PageQuery.Cluster {
               after,
               root.random.nextInt(1, 2 + root.random.nextInt(MAX_LIMIT)));
       root.events.schedule(PAGE_TIMEOUT_NANOS, this::repeatPage);
-      new PageQuery(QueryClient.this, query.key, request, this).start();
-    }
-
-    @Override
-    public boolean isMatch(Outcome.Found record) {
-      return true;
+      new PageQuery(QueryClient.this, List.of(query.key), request, this).start();
     }
 
     @Override

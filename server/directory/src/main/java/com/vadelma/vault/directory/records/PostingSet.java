@@ -155,22 +155,32 @@ final class PostingSet {
   }
 
   List<Posting> listPostings(PostingRequest request) {
+    return request.keyHashes().stream()
+        .flatMap(keyHash -> listPostings(keyHash, request).stream())
+        .sorted()
+        .distinct()
+        .limit(request.limit())
+        .toList();
+  }
+
+  private List<Posting> listPostings(long keyHash, PostingRequest request) {
     var postings = new ArrayList<Posting>();
     for (PostingRequest.ScopeRange range : request.scopes()) {
       Posting position = postings.isEmpty() ? request.after() : postings.getLast();
       Posting lowerBound = Posting.createLowerBound(range.first());
       addPostingsAfter(
+          keyHash,
           position.compareTo(lowerBound) < 0 ? lowerBound : position,
           range.last(),
-          request,
+          request.limit(),
           postings);
     }
     return postings;
   }
 
   private void addPostingsAfter(
-      Posting position, int lastScope, PostingRequest request, List<Posting> postings) {
-    long[] row = packRow(request.keyHash(), position);
+      long keyHash, Posting position, int lastScope, int limit, List<Posting> postings) {
+    long[] row = packRow(keyHash, position);
     for (Leaf leaf :
         leaves.tailMap(Objects.requireNonNullElse(leaves.floorKey(row), row)).values()) {
       int offset = leaf.findOffset(row);
@@ -178,9 +188,9 @@ final class PostingSet {
           offset < leaf.length;
           offset += ROW_LONGS) {
         Posting posting = unpackPosting(leaf.rows[offset + 1], leaf.rows[offset + 2]);
-        if (leaf.rows[offset] != request.keyHash()
+        if (leaf.rows[offset] != keyHash
             || posting.scope() > lastScope
-            || postings.size() == request.limit()) {
+            || postings.size() == limit) {
           return;
         }
         postings.add(posting);

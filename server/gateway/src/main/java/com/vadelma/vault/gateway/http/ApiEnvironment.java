@@ -35,8 +35,9 @@ public record ApiEnvironment(
     if (!isOblivious) {
       throw new ProblemException(
           Problem.UNSUPPORTED_INTERACTION,
-          "Index keys, queries and FHIR searches need the oblivious engine, and this cluster has"
-              + " the paged one. Use ids, or convert the cluster with 'vadelma upgrade convert'.");
+          "Index keys, queries, and FHIR searches, operations and conditional writes need the"
+              + " oblivious engine, and this cluster has the paged one. Use ids, or convert the"
+              + " cluster with 'vadelma upgrade convert'.");
     }
   }
 

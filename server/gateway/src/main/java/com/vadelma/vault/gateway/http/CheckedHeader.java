@@ -71,10 +71,11 @@ enum CheckedHeader {
         }
       }
       case IF -> throw createFailure("is not supported. Use If-Match.");
-      case IF_NONE_EXIST ->
-          throw createFailure(
-              "is not supported, since concurrent creates could both succeed. Use PUT with"
-                  + " If-None-Match: *.");
+      case IF_NONE_EXIST -> {
+        if (!head.isConditionalCreate) {
+          throw createFailure("applies only to POST /fhir/Type. Use PUT with If-None-Match: *.");
+        }
+      }
       case INDEX_KEYS -> {
         if (!head.storesRecord) {
           throw createFailure("applies only to the store of one record. Remove it.");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.directory.PostingRequest.ScopeRange;
+import com.vadelma.vault.fhir.PatientRelation;
 import com.vadelma.vault.fhir.ResourceId;
 import com.vadelma.vault.fhir.ResourceIndex;
 import com.vadelma.vault.gateway.access.RecordAccess;
@@ -85,20 +86,20 @@ final class FhirEverythingCall extends FhirPageCall {
 
   private void runOperation(FhirQuery query, Exchange exchange) {
     ResourceId patient = target.toResourceId();
-    String baseUrl = target.formatHospitalUrl(head);
+    Set<String> baseUrls = target.listHospitalUrls(context, head);
     runQuery(
-        ResourceIndex.formatReferenceKey(patient.idPrefix(), patient.id()),
+        ResourceIndex.listReferenceKeys(patient.idPrefix(), patient.id()),
         query.count(),
         query.cursor(),
-        record -> isMatch(patient, baseUrl, record),
+        createFilter(record -> isMatch(patient, baseUrls, record), exchange),
         exchange,
         (records, next) -> sendPage(query, records, next, exchange));
   }
 
-  private boolean isMatch(ResourceId patient, String baseUrl, Outcome.Found record) {
+  private boolean isMatch(ResourceId patient, Set<String> baseUrls, Outcome.Found record) {
     ResourceId id = ResourceId.parseRecordId(record.id());
     return id != null
         && types.contains(id.type())
-        && ResourceIndex.isInCompartment(patient, baseUrl, id, record.body());
+        && PatientRelation.readRelation(patient, baseUrls, id, record.body()).isMember();
   }
 }

@@ -6,11 +6,13 @@ import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.fhir.SearchParameters;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Serves the CapabilityStatement, and refuses the FHIR interactions that it does not list. */
 final class FhirMetadataCall extends ApiCall {
-  private static final Reply CAPABILITIES =
-      Reply.ofContent(200, FhirResource.MEDIA_TYPE, Json.toBytes(createStatement()));
+  /** By whether the engine has an index. */
+  private static final Map<Boolean, Reply> CAPABILITIES = new ConcurrentHashMap<>();
 
   private final boolean isMetadata;
 
@@ -19,7 +21,7 @@ final class FhirMetadataCall extends ApiCall {
     this.isMetadata = isMetadata;
   }
 
-  private static ObjectNode createStatement() {
+  private static Reply createStatement(boolean hasIndex) {
     ObjectNode statement =
         Json.MAPPER
             .createObjectNode()
@@ -31,32 +33,40 @@ final class FhirMetadataCall extends ApiCall {
     statement.putObject("implementation").put("description", "Vadelma Vault");
     statement.putArray("format").add("json").add(FhirResource.MEDIA_TYPE);
     ObjectNode rest = statement.putArray("rest").addObject().put("mode", "server");
-    rest.put(
-        "documentation", "A search needs _id, or one value of patient, subject or identifier.");
+    if (hasIndex) {
+      rest.put(
+          "documentation",
+          "A search needs _id, or one value of patient, subject or identifier. A conditional write"
+              + " needs exactly identifier=system|value.");
+    }
     rest.putArray("interaction")
         .addObject()
         .put("code", "batch")
         .put("documentation", "Reads only.");
     ArrayNode resources = rest.putArray("resource");
     for (String type : FhirNames.RESOURCE_TYPES) {
-      describeResource(resources.addObject(), type);
+      describeResource(resources.addObject(), type, hasIndex);
     }
-    return statement;
+    return Reply.ofContent(200, FhirResource.MEDIA_TYPE, Json.toBytes(statement));
   }
 
-  private static void describeResource(ObjectNode resource, String type) {
+  private static void describeResource(ObjectNode resource, String type, boolean hasIndex) {
     resource
         .put("type", type)
         .put("versioning", "versioned-update")
         .put("readHistory", false)
         .put("updateCreate", true)
-        .put("conditionalCreate", false)
-        .put("conditionalUpdate", false)
-        .put("conditionalDelete", "not-supported");
+        .put("conditionalCreate", hasIndex)
+        .put("conditionalUpdate", hasIndex)
+        .put("conditionalDelete", hasIndex ? "single" : "not-supported");
     ArrayNode interactions = resource.putArray("interaction");
-    for (String code : List.of("read", "vread", "create", "update", "delete", "search-type")) {
+    for (String code : List.of("read", "vread", "create", "update", "delete")) {
       interactions.addObject().put("code", code);
     }
+    if (!hasIndex) {
+      return;
+    }
+    interactions.addObject().put("code", "search-type");
     ArrayNode parameters = resource.putArray("searchParam");
     SearchParameters.getParameterTypes(type)
         .forEach((name, kind) -> parameters.addObject().put("name", name).put("type", kind));
@@ -88,7 +98,9 @@ final class FhirMetadataCall extends ApiCall {
 
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
-    exchange.sendReply(CAPABILITIES);
+    exchange.sendReply(
+        CAPABILITIES.computeIfAbsent(
+            context.getEnvironment().isOblivious(), FhirMetadataCall::createStatement));
   }
 
   @Override

@@ -31,6 +31,7 @@ abstract class FhirPageCall extends SearchCall {
   @Override
   void admitRequest() {
     super.admitRequest();
+    context.getEnvironment().checkIndexSupport();
     if (!head.isRead() && !head.method.equals("POST")) {
       throw new ProblemException(Reply.ofWrongMethod("GET, HEAD, POST"));
     }

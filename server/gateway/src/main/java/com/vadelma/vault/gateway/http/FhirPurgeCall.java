@@ -2,30 +2,39 @@ package com.vadelma.vault.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.vadelma.vault.directory.PostingRequest.ScopeRange;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.fhir.ResourceId;
 import com.vadelma.vault.fhir.ResourceIndex;
 import com.vadelma.vault.gateway.access.RecordAccess;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
+import com.vadelma.vault.gateway.http.PurgeClassifier.Kind;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code Patient/id/$purge}. It deletes the compartment in passes, until a pass finds nothing, and
- * then the Patient. Each delete names the version that was seen in the compartment, so a resource
+ * {@code Patient/id/$purge}. A first pass only looks for conflicts, which are resources that may
+ * also belong to another patient. Further passes delete the compartment, until one finds nothing,
+ * and then the Patient is deleted. Each delete names the version that was checked, so a resource
  * that moves to another patient meanwhile stays. It is not atomic, and a repetition continues it.
  */
 final class FhirPurgeCall extends SearchCall {
-  private static final int MAX_RUNNING_DELETES = 64;
+  private static final int PAGE_LIMIT = 256;
 
   private final FhirTarget target;
+  private @Nullable PurgeClassifier classifier;
   private boolean mayHaveDeleted;
   private boolean isPassEmpty = true;
+  private boolean isDisconnected;
   private int runningCount;
   private int deletedCount;
   private @Nullable Problem deleteProblem;
@@ -43,6 +52,7 @@ final class FhirPurgeCall extends SearchCall {
   @Override
   void admitRequest() {
     super.admitRequest();
+    context.getEnvironment().checkIndexSupport();
     if (!head.method.equals("POST")) {
       throw new ProblemException(Reply.ofWrongMethod("POST"));
     }
@@ -73,23 +83,86 @@ final class FhirPurgeCall extends SearchCall {
           FhirQuery.checkOperationBody(bytes);
           return target.toResourceId();
         },
-        patient -> queryPage(patient, null, exchange));
+        patient -> {
+          classifier =
+              new PurgeClassifier(this, exchange, patient, target.listHospitalUrls(context, head));
+          checkPage(null, exchange);
+        });
   }
 
-  private void queryPage(ResourceId patient, @Nullable String cursor, Exchange exchange) {
-    String baseUrl = target.formatHospitalUrl(head);
+  @Override
+  void handleDisconnect() {
+    isDisconnected = true;
+  }
+
+  @Override
+  List<ScopeRange> listScopes() {
+    return List.of(context.getIndexHasher().computePrefixRange(target.idPrefix().getBytes(UTF_8)));
+  }
+
+  private void queryPage(
+      @Nullable String cursor,
+      Filter filter,
+      Exchange exchange,
+      BiConsumer<List<Outcome.Found>, @Nullable String> onPage) {
+    ResourceId patient = target.toResourceId();
     runQuery(
-        ResourceIndex.formatReferenceKey(patient.idPrefix(), patient.id()),
-        MAX_RUNNING_DELETES,
+        ResourceIndex.listReferenceKeys(patient.idPrefix(), patient.id()),
+        PAGE_LIMIT,
         cursor,
-        record -> {
-          ResourceId id = ResourceId.parseRecordId(record.id());
-          return id != null
-              && !id.equals(patient)
-              && ResourceIndex.isInCompartment(patient, baseUrl, id, record.body());
-        },
+        filter,
         exchange,
-        (records, next) -> deleteRecords(records, () -> continuePurge(patient, next, exchange)));
+        onPage);
+  }
+
+  /** This pass has no deadline but the client's, since a repetition would start it again. */
+  private void checkPage(@Nullable String cursor, Exchange exchange) {
+    queryPage(
+        cursor,
+        (record, callback) ->
+            Objects.requireNonNull(classifier)
+                .classifyRecord(record, kind -> callback.accept(kind == Kind.CONFLICT)),
+        exchange,
+        (conflicts, next) -> {
+          resetPageDeadline();
+          if (!conflicts.isEmpty()) {
+            exchange.sendReply(createConflict(conflicts));
+          } else if (isDisconnected) {
+            exchange.sendReply(Reply.ofProblem(Problem.OVERLOADED));
+          } else if (next == null) {
+            deletePage(null, exchange);
+          } else {
+            checkPage(next, exchange);
+          }
+        });
+  }
+
+  private void deletePage(@Nullable String cursor, Exchange exchange) {
+    queryPage(
+        cursor,
+        (record, callback) ->
+            Objects.requireNonNull(classifier)
+                .classifyRecord(
+                    record,
+                    kind -> {
+                      if (kind == Kind.CONFLICT) {
+                        exchange.sendReply(createConflict(List.of(record)));
+                      } else {
+                        callback.accept(kind == Kind.EXCLUSIVE);
+                      }
+                    }),
+        exchange,
+        (records, next) -> deleteRecords(records, () -> continuePurge(next, exchange)));
+  }
+
+  private static Reply createConflict(List<Outcome.Found> records) {
+    return Reply.ofProblem(
+        Problem.CONFLICT,
+        "This request deleted nothing, because these resources may also belong to another patient, or have this patient's id under an unknown base URL: %s. Delete each, or update it so that it no longer references this patient, and repeat the request."
+            .formatted(
+                records.stream()
+                    .map(record -> new String(record.id(), UTF_8))
+                    .collect(Collectors.joining(", "))));
   }
 
   private void deleteRecords(List<Outcome.Found> records, Runnable onDone) {
@@ -115,31 +188,44 @@ final class FhirPurgeCall extends SearchCall {
     }
   }
 
-  private void continuePurge(ResourceId patient, @Nullable String next, Exchange exchange) {
+  private void continuePurge(@Nullable String next, Exchange exchange) {
     if (deleteProblem != null) {
       exchange.sendReply(Reply.ofProblem(deleteProblem));
     } else if (next == null && isPassEmpty) {
-      deleteRecord(
-          patient.encodeRecordId(),
-          Precondition.NONE,
-          result -> exchange.sendReply(result.problem() == null ? createSuccess() : result));
-    } else if (isPageOverdue()) {
+      awaitBackups(exchange, () -> deletePatient(exchange));
+    } else if (isDisconnected || (mayHaveDeleted && isPageOverdue())) {
       exchange.sendReply(Reply.ofProblem(Problem.OVERLOADED));
-    } else if (!getCaller().tryCountRequest()) {
+    } else if (!isPassEmpty && !getCaller().tryCountRequest()) {
       exchange.sendReply(Reply.ofProblem(Problem.RATE_LIMITED));
     } else {
+      // Until the first delete, a repetition would gain nothing from the work so far.
+      if (!mayHaveDeleted) {
+        resetPageDeadline();
+      }
       isPassEmpty |= next == null;
-      queryPage(patient, next, exchange);
+      deletePage(next, exchange);
     }
   }
 
+  private void deletePatient(Exchange exchange) {
+    deleteRecord(
+        target.toResourceId().encodeRecordId(),
+        Precondition.NONE,
+        result -> exchange.sendReply(result.problem() == null ? createSuccess() : result));
+  }
+
   private Reply createSuccess() {
+    String diagnostics =
+        "The Patient is deleted, and this request deleted %d resources of its compartment."
+            .formatted(deletedCount);
+    Set<String> referrerTypes = Objects.requireNonNull(classifier).getReferrerTypes();
+    if (!referrerTypes.isEmpty()) {
+      diagnostics +=
+          " Resources of these types reference it from outside the compartment, and stay: %s. Search for them by patient or subject."
+              .formatted(String.join(", ", referrerTypes));
+    }
     return Reply.ofContent(
-        200,
-        FhirResource.MEDIA_TYPE,
-        FhirOutcomes.encodeInformation(
-            "The Patient is deleted, and this request deleted %d resources of its compartment."
-                .formatted(deletedCount)));
+        200, FhirResource.MEDIA_TYPE, FhirOutcomes.encodeInformation(diagnostics));
   }
 
   private void deleteRecord(byte[] id, Precondition precondition, Consumer<Reply> callback) {

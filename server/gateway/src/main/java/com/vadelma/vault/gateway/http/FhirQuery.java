@@ -26,12 +26,14 @@ record FhirQuery(List<Map.Entry<String, String>> parameters, int count, @Nullabl
 
   /** Parses the URL's query and {@code form}, or throws {@link ProblemException}. */
   static FhirQuery parseQuery(RequestHead head, byte[] form) {
-    String query =
-        head.target.substring(Math.min(head.getPath().length() + 1, head.target.length()));
+    return parseText(head.getQuery() + "&" + new String(form, ISO_8859_1));
+  }
+
+  static FhirQuery parseText(String text) {
     var parameters = new ArrayList<Map.Entry<String, String>>();
     Integer count = null;
     String cursor = null;
-    for (String pair : (query + "&" + new String(form, ISO_8859_1)).split("&", -1)) {
+    for (String pair : text.split("&", -1)) {
       if (FhirTarget.isIgnoredParameter(pair)) {
         continue;
       }

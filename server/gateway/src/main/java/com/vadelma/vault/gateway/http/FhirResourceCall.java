@@ -37,7 +37,15 @@ final class FhirResourceCall extends RecordCall {
           "The stored Binary has an invalid contentType, securityContext or data. Read it with"
               + " Accept: application/fhir+json.");
 
+  /**
+   * The resource that a search has selected for a write.
+   *
+   * @param onChanged runs in place of the answer if the precondition fails
+   */
+  record Selection(String id, Runnable onChanged) {}
+
   private final FhirTarget target;
+  private final @Nullable Selection selection;
   private volatile String resourceId;
 
   /** The record of a write, until its response is converted. */
@@ -50,9 +58,23 @@ final class FhirResourceCall extends RecordCall {
   private volatile @Nullable String securityContext;
 
   FhirResourceCall(LoopContext context, RequestHead head, FhirTarget target) {
+    this(context, head, target, null);
+  }
+
+  /**
+   * Creates the write of a conditional request, unless {@code selection} is null. Its target then
+   * has no id, and its head has the precondition.
+   */
+  FhirResourceCall(
+      LoopContext context, RequestHead head, FhirTarget target, @Nullable Selection selection) {
     super(context, head, selectRecordMethod(head.method, target));
     this.target = target;
-    resourceId = target.id() == null ? generateId() : target.id();
+    this.selection = selection;
+    if (selection != null) {
+      resourceId = selection.id();
+    } else {
+      resourceId = target.id() == null ? generateId() : target.id();
+    }
     // FHIR writes versions as weak ETags, and still compares them in If-Match.
     head.ifMatch = head.ifMatch == null ? null : head.ifMatch.replace(WEAK_PREFIX, "");
   }
@@ -81,7 +103,7 @@ final class FhirResourceCall extends RecordCall {
 
   @Override
   void admitRequest() {
-    if (target.id() == null) {
+    if (target.id() == null && selection == null) {
       // A key that is reused after it has expired must not replace the earlier resource.
       head.ifNoneMatch = "*";
     }
@@ -90,16 +112,24 @@ final class FhirResourceCall extends RecordCall {
     if (!head.isRead() && !FhirNames.isResourceType(target.type())) {
       throw new ProblemException(UNKNOWN_TYPE);
     }
-    FhirTarget.checkQuery(head);
+    if (selection == null) {
+      FhirTarget.checkQuery(head);
+    }
     if (head.allowsBody()) {
       FhirWrite.checkSecurityContext(head, target);
     }
   }
 
+  /** A conditional request has been counted at its own admission. */
+  @Override
+  boolean isRateLimited() {
+    return selection == null;
+  }
+
   @Override
   RecordAccess getRequiredAccess() {
     RecordAccess access = super.getRequiredAccess();
-    return target.id() == null ? RecordAccess.CREATE : access;
+    return target.id() == null && head.method.equals("POST") ? RecordAccess.CREATE : access;
   }
 
   private String formatRecordId() {
@@ -177,6 +207,11 @@ final class FhirResourceCall extends RecordCall {
   /** Takes the time of a repeated write from the version that its first attempt stored. */
   @Override
   void sendOutcome(Outcome outcome, Exchange exchange) {
+    if (selection != null && outcome instanceof Outcome.PreconditionFailed) {
+      recordReply(Reply.ofProblem(Problem.PRECONDITION_FAILED));
+      selection.onChanged().run();
+      return;
+    }
     if (!(outcome instanceof Outcome.Stored stored
         && stored.effect() != null
         && stored.effect().repeated())) {
@@ -193,6 +228,12 @@ final class FhirResourceCall extends RecordCall {
           }
           super.sendOutcome(outcome, exchange);
         });
+  }
+
+  /** Answers a conditional create with the {@code resource} that makes it unnecessary. */
+  void sendExistingResource(Outcome.Found resource, Exchange exchange) {
+    writtenRecord = resource.body();
+    exchange.sendReply(Reply.ofVersion(200, resource.version()));
   }
 
   @Override
@@ -213,7 +254,11 @@ final class FhirResourceCall extends RecordCall {
   }
 
   private Reply convertWrite(Reply reply, byte[] record) {
-    FhirResource written = Objects.requireNonNull(FhirResource.parseBody(record));
+    FhirResource written = FhirResource.parseRecord(record);
+    if (written == null) {
+      // Only a conditional create's match, which /v1/records/ stored, can be invalid.
+      return reply;
+    }
     if (isWriteTimeUnknown) {
       written = Objects.requireNonNull(FhirResource.parseBody(written.encodeWithoutLastUpdated()));
     }

@@ -1,20 +1,15 @@
 package com.vadelma.vault.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.directory.PostingRequest.ScopeRange;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.fhir.ResourceId;
 import com.vadelma.vault.fhir.ResourceSearch;
-import com.vadelma.vault.gateway.access.RecordAccess;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.PageQuery;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A search for resources of one type: {@code GET Type?...} or {@code POST Type/_search}. */
@@ -30,29 +25,16 @@ final class FhirSearchCall extends FhirPageCall {
     return target.type();
   }
 
-  private byte[] encodeTypePrefix() {
-    return (target.idPrefix() + target.type() + "/").getBytes(UTF_8);
-  }
-
   @Override
   void admitRequest() {
     super.admitRequest();
-    if (!FhirNames.isResourceType(target.type())) {
-      throw new ProblemException(FhirResourceCall.UNKNOWN_TYPE);
-    }
-    // A caller with only some ids of the type would take a partial result for the whole.
-    if (!getCaller().mayUseId(RecordAccess.SEARCH, encodeTypePrefix())) {
-      throw new ProblemException(
-          Problem.FORBIDDEN,
-          "A search needs access to all resources of its type under the base URL, which a JWT gets"
-              + " from the permission s. Ask an administrator for it.");
-    }
+    checkTypeAccess(target);
   }
 
   /** Resources of other types are not fetched. */
   @Override
   List<ScopeRange> listScopes() {
-    return List.of(context.getIndexHasher().computePrefixRange(encodeTypePrefix()));
+    return List.of(context.getIndexHasher().computePrefixRange(target.encodeTypePrefix()));
   }
 
   @Override
@@ -68,7 +50,7 @@ final class FhirSearchCall extends FhirPageCall {
           new ResourceSearch(
               target.idPrefix(),
               target.type(),
-              target.formatHospitalUrl(head),
+              target.listHospitalUrls(context, head),
               query.parameters()));
     } catch (IllegalArgumentException e) {
       throw FhirQuery.createFailure(String.valueOf(e.getMessage()));
@@ -82,10 +64,10 @@ final class FhirSearchCall extends FhirPageCall {
     FhirQuery query = request.query();
     if (ids == null) {
       runQuery(
-          Objects.requireNonNull(request.search().getIndexKey()),
+          request.search().getIndexKeys(),
           query.count(),
           query.cursor(),
-          record -> isMatch(request, record),
+          createFilter(record -> isMatch(request, record), exchange),
           exchange,
           (records, next) -> sendPage(query, records, next, exchange));
     } else if (query.cursor() == null || ids.contains(query.cursor())) {
@@ -132,9 +114,16 @@ final class FhirSearchCall extends FhirPageCall {
     private void handleOutcome(int index, Outcome outcome) {
       if (outcome instanceof Outcome.Refused(var cause)) {
         exchange.sendReply(Reply.ofProblem(Problem.fromRefusal(cause)));
-        return;
+      } else if (outcome instanceof Outcome.Found record) {
+        createFilter(found -> isMatch(request, found), exchange)
+            .filterRecord(record, isMatch -> continuePage(index, isMatch ? record : null));
+      } else {
+        continuePage(index, null);
       }
-      if (outcome instanceof Outcome.Found record && isMatch(request, record)) {
+    }
+
+    private void continuePage(int index, Outcome.@Nullable Found record) {
+      if (record != null) {
         if (!exchange.tryReserveMore(
             BatchCall.RESULT_OVERHEAD_BYTES + BatchReply.computeEncodedBytes(record))) {
           exchange.sendReply(Reply.ofProblem(Problem.OVERLOADED));

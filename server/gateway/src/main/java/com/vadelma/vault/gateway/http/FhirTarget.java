@@ -1,9 +1,14 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.FhirNames;
+import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.fhir.ResourceId;
+import io.netty.util.NetUtil;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +89,9 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
           : new FhirEverythingCall(context, head, target);
     }
     boolean isSearchPath = path.group("search") != null;
+    if (target.id() == null && !isSearchPath && FhirConditionalCall.isConditional(head)) {
+      return new FhirConditionalCall(context, head, target);
+    }
     if (target.id() != null || (isPost && !isSearchPath)) {
       return new FhirResourceCall(context, head, target);
     }
@@ -103,8 +111,26 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
 
   /** Returns the base URL with the tenant, to which references are relative. */
   String formatHospitalUrl(RequestHead head) {
-    return formatBaseUrl(head)
-        + (idPrefix.isEmpty() ? "" : "/" + idPrefix.substring(0, idPrefix.length() - 1));
+    return formatBaseUrl(head) + formatTenantPath();
+  }
+
+  private String formatTenantPath() {
+    return idPrefix.isEmpty() ? "" : "/" + idPrefix.substring(0, idPrefix.length() - 1);
+  }
+
+  /** Returns the hospital's base URLs, as the request names it and at each gateway. */
+  Set<String> listHospitalUrls(LoopContext context, RequestHead head) {
+    var urls = new HashSet<>(Set.of(formatHospitalUrl(head)));
+    for (GatewayMember gateway : context.getRouter().getMembership().gateways()) {
+      String authority = NetUtil.toSocketAddressString(gateway.host(), gateway.httpPort());
+      urls.add("https://" + authority + BASE_PATH + formatTenantPath());
+    }
+    return urls;
+  }
+
+  /** Returns what the ids of all records of {@link #type} start with. */
+  byte[] encodeTypePrefix() {
+    return (idPrefix + type + "/").getBytes(StandardCharsets.UTF_8);
   }
 
   /** Returns whether {@code pair}, an encoded {@code name=value}, changes no answer. */
@@ -132,9 +158,7 @@ record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable S
 
   /** Refuses every query parameter that would change the answer. */
   static void checkQuery(RequestHead head) {
-    String query =
-        head.target.substring(Math.min(head.getPath().length() + 1, head.target.length()));
-    if (!Arrays.stream(query.split("&", -1)).allMatch(FhirTarget::isIgnoredParameter)) {
+    if (!Arrays.stream(head.getQuery().split("&", -1)).allMatch(FhirTarget::isIgnoredParameter)) {
       throw new ProblemException(
           Problem.INVALID_ARGUMENT,
           "Only the parameters _format=json and _pretty are supported. Remove the others.");

@@ -12,9 +12,8 @@ public enum Problem {
   DIGEST_MISMATCH(400, "The body does not match its digest. Send the request again."),
   UNSUPPORTED_INTERACTION(
       400,
-      "This interaction is not supported, like history, transactions, conditional updates and"
-          + " deletes, and searches over all types. /fhir/metadata lists the supported ones. Check"
-          + " the case of the type."),
+      "This interaction is not supported, like history, transactions and searches over all types."
+          + " /fhir/metadata lists the supported ones. Check the case of the type."),
   UNAUTHENTICATED(
       401,
       "The token is missing, unknown, expired or revoked. Send 'Authorization: Bearer TOKEN'."),

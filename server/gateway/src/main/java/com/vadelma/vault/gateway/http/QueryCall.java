@@ -56,10 +56,10 @@ final class QueryCall extends SearchCall {
         QueryCall::parseQuery,
         query ->
             runQuery(
-                query.indexKey(),
+                List.of(query.indexKey()),
                 query.limit(),
                 query.cursor(),
-                _ -> true,
+                (_, callback) -> callback.accept(true),
                 exchange,
                 (records, cursor) -> sendPage(records, cursor, exchange)));
   }

@@ -249,7 +249,10 @@ class RecordCall extends ApiCall {
 
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
-    ResourceId resourceId = action == Action.STORE ? ResourceId.parseRecordId(id) : null;
+    ResourceId resourceId =
+        action == Action.STORE && context.getEnvironment().isOblivious()
+            ? ResourceId.parseRecordId(id)
+            : null;
     if (resourceId == null) {
       routeRequest(body, exchange);
       return;
@@ -271,11 +274,11 @@ class RecordCall extends ApiCall {
               resourceId, body, IndexKeys.MAX_COUNT - indexKeys.getKeys().size());
       isIndexedResource = keys != null;
       return keys == null ? List.of() : keys;
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException _) {
       throw new ProblemException(
           Problem.INVALID_ARGUMENT,
-          "Searches would miss this record: %s, besides the request's own. Split the resource, or store it under an id that is not Type/id."
-              .formatted(e.getMessage()));
+          "FHIR searches need up to 2 of this resource's %d index keys. Send fewer keys."
+              .formatted(IndexKeys.MAX_COUNT));
     }
   }
 

@@ -62,6 +62,9 @@ final class RequestHead {
   /** Set at the admission of a request that stores one record. */
   boolean storesRecord;
 
+  /** Set at the admission of a request that honours If-None-Exist. */
+  boolean isConditionalCreate;
+
   private final boolean hasRepeatableMethod;
 
   /** The length of the target and of all header values. */
@@ -168,6 +171,11 @@ final class RequestHead {
   String getPath() {
     int queryIndex = target.indexOf('?');
     return queryIndex < 0 ? target : target.substring(0, queryIndex);
+  }
+
+  /** Returns the target's query, which may be empty. */
+  String getQuery() {
+    return target.substring(Math.min(getPath().length() + 1, target.length()));
   }
 
   boolean isRead() {

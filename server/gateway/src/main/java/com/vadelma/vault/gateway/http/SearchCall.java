@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.directory.Posting;
 import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.PostingRequest.ScopeRange;
@@ -31,7 +32,13 @@ abstract class SearchCall extends ApiCall {
   /** Leaves time for one slow fetch, since clients time out after 10 s. */
   private static final long MAX_PAGE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** Calls {@code callback} on the event loop, or answers the request instead. */
+  interface Filter {
+    void filterRecord(Outcome.Found record, Consumer<Boolean> callback);
+  }
+
   private final long startNanos = System.nanoTime();
+  private long pageStartNanos = startNanos;
   private @Nullable Caller admittedCaller;
 
   SearchCall(LoopContext context, RequestHead head) {
@@ -64,24 +71,79 @@ abstract class SearchCall extends ApiCall {
     return getCaller().listReadableScopes(context.getIndexHasher());
   }
 
+  /** Throws {@link ProblemException} unless the caller may search all of the target's type. */
+  final void checkTypeAccess(FhirTarget target) {
+    if (!FhirNames.isResourceType(target.type())) {
+      throw new ProblemException(FhirResourceCall.UNKNOWN_TYPE);
+    }
+    // A caller with only some ids of the type would take a partial result for the whole.
+    if (!getCaller().mayUseId(RecordAccess.SEARCH, target.encodeTypePrefix())) {
+      throw new ProblemException(
+          Problem.FORBIDDEN,
+          "A search needs access to all resources of its type under the base URL, which a JWT gets"
+              + " from the permission s. Ask an administrator for it.");
+    }
+  }
+
   final boolean isPageOverdue() {
-    return System.nanoTime() - startNanos > MAX_PAGE_NANOS;
+    return System.nanoTime() - pageStartNanos > MAX_PAGE_NANOS;
+  }
+
+  final void resetPageDeadline() {
+    pageStartNanos = System.nanoTime();
+  }
+
+  /** Returns a filter that applies {@code predicate}, off the event loop if a record is large. */
+  final Filter createFilter(Predicate<Outcome.Found> predicate, Exchange exchange) {
+    return (record, callback) ->
+        context
+            .getBodyParser()
+            .parseBody(
+                record.body().length, () -> predicate.test(record), callback, exchange::sendReply);
+  }
+
+  /** Gives {@code action} the postings of all shards, or answers the request with their refusal. */
+  final void listPostings(
+      PostingRequest request, Exchange exchange, Consumer<List<Posting>> action) {
+    new RoutedCluster()
+        .listPostings(
+            request,
+            listing -> {
+              if (listing.refusal() == null) {
+                exchange.runIfPermitted(() -> action.accept(listing.postings()));
+              } else {
+                exchange.sendReply(Reply.ofProblem(Problem.fromRefusal(listing.refusal())));
+              }
+            });
+  }
+
+  /**
+   * Runs {@code action} once no recovery can undo a write that a shard has applied so far. A query
+   * may have found nothing because of a delete whose backup is still missing.
+   */
+  final void awaitBackups(Exchange exchange, Runnable action) {
+    listPostings(
+        new PostingRequest(List.of(), List.of(), Posting.START, 1, true),
+        exchange,
+        _ -> action.run());
   }
 
   /**
    * Gives {@code onPage}, which must answer the request, the records and the next cursor. Answers
    * the request itself if the query is refused.
    *
+   * @param indexKeys a record needs one of them. The cursor is bound to the first.
    * @param limit 1 to {@link PageQuery#MAX_LIMIT}
-   * @param filter gets only records that have the key and that the caller may read
+   * @param filter gets only records that have a key and that the caller may read
    */
   final void runQuery(
-      String indexKey,
+      List<String> indexKeys,
       int limit,
       @Nullable String cursor,
-      Predicate<Outcome.Found> filter,
+      Filter filter,
       Exchange exchange,
       BiConsumer<List<Outcome.Found>, @Nullable String> onPage) {
+    String indexKey = indexKeys.getFirst();
     byte[] position =
         cursor == null
             ? Posting.START.toBytes()
@@ -97,12 +159,13 @@ abstract class SearchCall extends ApiCall {
     IndexHasher hasher = context.getIndexHasher();
     var request =
         new PostingRequest(
-            hasher.hashKey(indexKey),
+            indexKeys.stream().map(hasher::hashKey).toList(),
             listScopes(),
             Posting.readFrom(ByteBuffer.wrap(position)),
-            limit);
+            limit,
+            false);
     var receiver = new PageReceiver(indexKey, caller, filter, exchange, onPage);
-    new PageQuery(new RoutedCluster(), indexKey, request, receiver).start();
+    new PageQuery(new RoutedCluster(), indexKeys, request, receiver).start();
   }
 
   @Override
@@ -133,7 +196,7 @@ abstract class SearchCall extends ApiCall {
   private final class PageReceiver implements PageQuery.Receiver {
     private final String indexKey;
     private final Caller caller;
-    private final Predicate<Outcome.Found> filter;
+    private final Filter filter;
     private final Exchange exchange;
     private final BiConsumer<List<Outcome.Found>, @Nullable String> onPage;
     private final List<Outcome.Found> records = new ArrayList<>();
@@ -141,7 +204,7 @@ abstract class SearchCall extends ApiCall {
     PageReceiver(
         String indexKey,
         Caller caller,
-        Predicate<Outcome.Found> filter,
+        Filter filter,
         Exchange exchange,
         BiConsumer<List<Outcome.Found>, @Nullable String> onPage) {
       this.indexKey = indexKey;
@@ -152,8 +215,12 @@ abstract class SearchCall extends ApiCall {
     }
 
     @Override
-    public boolean isMatch(Outcome.Found record) {
-      return caller.mayUseId(getRequiredAccess(), record.id()) && filter.test(record);
+    public void filterRecord(Outcome.Found record, Consumer<Boolean> callback) {
+      if (caller.mayUseId(getRequiredAccess(), record.id())) {
+        filter.filterRecord(record, callback);
+      } else {
+        callback.accept(false);
+      }
     }
 
     @Override

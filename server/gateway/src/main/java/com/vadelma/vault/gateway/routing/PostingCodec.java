@@ -17,8 +17,8 @@ import java.util.function.Supplier;
  * The messages with which a gateway lists the postings of the shards that another one leads.
  *
  * <pre>
- * request: shards | key hash (8) | count (4) | [first scope (4) | last scope (4)]...
- *          | after (16) | limit (4)
+ * request: shards | count (4) | [key hash (8)]... | count (4) | [first scope (4) | last scope (4)]...
+ *          | after (16) | limit (4) | awaits backup (1)
  * listing: count (4) | [posting (16)]... | children | [refusal cause (1)]
  * shards, children: count (4) | [shard (4)]...
  * </pre>
@@ -31,11 +31,14 @@ final class PostingCodec {
   static byte[] encodeRequest(List<Integer> shards, PostingRequest request) {
     ByteBuf output = Unpooled.buffer();
     writeList(output, shards, output::writeInt);
-    output.writeLong(request.keyHash());
+    writeList(output, request.keyHashes(), output::writeLong);
     writeList(
         output, request.scopes(), range -> output.writeInt(range.first()).writeInt(range.last()));
     return ByteBufUtil.getBytes(
-        output.writeBytes(request.after().toBytes()).writeInt(request.limit()));
+        output
+            .writeBytes(request.after().toBytes())
+            .writeInt(request.limit())
+            .writeBoolean(request.awaitsBackup()));
   }
 
   static ShardsRequest decodeRequest(byte[] bytes) {
@@ -43,10 +46,11 @@ final class PostingCodec {
     return new ShardsRequest(
         readList(input, input::getInt),
         new PostingRequest(
-            input.getLong(),
+            readList(input, input::getLong),
             readList(input, () -> new PostingRequest.ScopeRange(input.getInt(), input.getInt())),
             Posting.readFrom(input),
-            input.getInt()));
+            input.getInt(),
+            input.get() != 0));
   }
 
   static byte[] encodeListing(PostingListing listing) {

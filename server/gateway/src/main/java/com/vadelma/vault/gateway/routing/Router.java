@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.routing;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
@@ -109,6 +110,11 @@ public final class Router implements PeerCaller {
   /** Returns whether a member ran a release before 0.4.0 when it was last connected. */
   public boolean hasOlderPeer() {
     return peers.hasOlderPeer();
+  }
+
+  /** Thread-safe. */
+  public Membership getMembership() {
+    return environment.membership().get();
   }
 
   ShardMap getShardMap() {

@@ -2,18 +2,16 @@ package com.vadelma.vault.migration.converter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.crypto.IndexKeys;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.shard.api.Outcome;
-import java.io.IOException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConvertedKeysTest {
-  private static IndexKeys deriveKeys(String id, int identifierCount) throws IOException {
+  private static IndexKeys deriveKeys(String id, int identifierCount) {
     String body =
         IntStream.range(0, identifierCount)
             .mapToObj(index -> "{\"value\":\"" + index + "\"}")
@@ -24,17 +22,14 @@ class ConvertedKeysTest {
   }
 
   @Test
-  void onlyAResourceGetsKeys() throws IOException {
+  void onlyAResourceGetsKeys() {
     assertThat(deriveKeys("north/Patient/1", 15).getKeys()).hasSize(16);
     assertThat(deriveKeys("Group/1", 16).isEmpty()).isTrue();
     assertThat(deriveKeys("patient-1", 16).isEmpty()).isTrue();
   }
 
   @Test
-  void resourceWithTooManyKeysStopsTheConversionAndIsNamedByItsVersion() {
-    assertThatThrownBy(() -> deriveKeys("Patient/secret", 16))
-        .isInstanceOf(IOException.class)
-        .hasMessageContaining("\"00000000000000ff\"")
-        .hasMessageNotContaining("secret");
+  void resourceWithTooManyKeysGetsAnOverflowKey() {
+    assertThat(deriveKeys("Patient/1", 16).getKeys()).containsExactly("vadelma:r::1", "vadelma:I:");
   }
 }

@@ -4,13 +4,15 @@ import com.vadelma.vault.directory.Posting;
 import com.vadelma.vault.directory.PostingRequest;
 import com.vadelma.vault.directory.Precondition;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes one page of a query: it lists postings, fetches their records, and keeps those whose
- * fetched version has the key. Each page continues after the last posting of the one before, so no
- * record is returned twice, and none that keeps the key is missed. Confined to one thread.
+ * fetched version has one of the keys. Each page continues after the last posting of the one
+ * before, so no record is returned twice, and none that keeps a key is missed. Confined to one
+ * thread.
  *
  * <p>A full page always has a next position. Otherwise that would show whether records follow that
  * the caller may not read.
@@ -44,8 +46,13 @@ public final class PageQuery {
 
   /** Decides on the records that have the key, in order, and gets the end of the page. */
   public interface Receiver {
-    /** Returns whether {@code record} belongs to the result. */
-    boolean isMatch(Outcome.Found record);
+    /**
+     * Tells {@code callback}, on the query's thread and possibly at once, whether {@code record}
+     * belongs to the result. Without that call, the query is abandoned.
+     */
+    default void filterRecord(Outcome.Found record, Consumer<Boolean> callback) {
+      callback.accept(true);
+    }
 
     /** Returns false if {@code record}, a match, must be left to the next page. */
     boolean tryAddRecord(Outcome.Found record);
@@ -66,7 +73,11 @@ public final class PageQuery {
 
   private static final class Candidate {
     final Posting posting;
+
+    /** Null during a fetch and during the filter. */
     @Nullable Outcome outcome;
+
+    boolean isMatch;
 
     Candidate(Posting posting) {
       this.posting = posting;
@@ -74,7 +85,7 @@ public final class PageQuery {
   }
 
   private final Cluster cluster;
-  private final String indexKey;
+  private final List<String> indexKeys;
   private final PostingRequest request;
   private final Receiver receiver;
   private final int maxRunningFetches;
@@ -96,10 +107,13 @@ public final class PageQuery {
   private boolean isAdvancing;
   private boolean hasEnded;
 
-  /** The limit of {@code request} is that of the page, and its hash that of {@code indexKey}. */
-  public PageQuery(Cluster cluster, String indexKey, PostingRequest request, Receiver receiver) {
+  /**
+   * The limit of {@code request} is that of the page, and its hashes those of {@code indexKeys}.
+   */
+  public PageQuery(
+      Cluster cluster, List<String> indexKeys, PostingRequest request, Receiver receiver) {
     this.cluster = cluster;
-    this.indexKey = indexKey;
+    this.indexKeys = indexKeys;
     this.request = request;
     this.receiver = receiver;
     position = request.after();
@@ -153,7 +167,7 @@ public final class PageQuery {
     int limit = Math.min(PostingRequest.MAX_LIMIT, countNeededPostings());
     isListing = true;
     cluster.listPostings(
-        new PostingRequest(request.keyHash(), request.scopes(), position, limit),
+        new PostingRequest(request.keyHashes(), request.scopes(), position, limit, false),
         listing -> {
           isListing = false;
           if (listing.refusal() != null) {
@@ -185,9 +199,9 @@ public final class PageQuery {
 
   private void handleOutcome(Candidate candidate, Outcome outcome) {
     switch (outcome) {
-      case Outcome.Found record
-          when record.indexKeys().containsKey(indexKey) && receiver.isMatch(record) ->
-          addRecord(record);
+      case Outcome.Found record when candidate.isMatch -> addRecord(record);
+      case Outcome.Found record when indexKeys.stream().anyMatch(record.indexKeys()::containsKey) ->
+          filterRecord(candidate, record);
       case Outcome.Found _, Outcome.NotFound _ -> {
         skippedCount++;
         completeCandidate();
@@ -198,6 +212,17 @@ public final class PageQuery {
           throw new IllegalStateException(
               "an unconditional fetch ended as " + outcome.getClass().getSimpleName());
     }
+  }
+
+  private void filterRecord(Candidate candidate, Outcome.Found record) {
+    candidate.outcome = null;
+    receiver.filterRecord(
+        record,
+        isMatch -> {
+          candidate.isMatch = isMatch;
+          candidate.outcome = isMatch ? record : new Outcome.NotFound();
+          advanceQuery();
+        });
   }
 
   private void addRecord(Outcome.Found record) {

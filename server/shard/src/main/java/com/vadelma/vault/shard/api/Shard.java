@@ -37,7 +37,8 @@ public interface Shard extends LogStateMachine {
 
   /**
    * Returns postings, including those of all stores acknowledged before the call. It completes on
-   * the shard thread, and fails only if the engine has no index.
+   * the shard thread, and fails only if the engine has no index. One that awaits the backup never
+   * completes if the leader stops first.
    */
   default CompletableFuture<PostingListing> listPostings(PostingRequest request) {
     return CompletableFuture.failedFuture(

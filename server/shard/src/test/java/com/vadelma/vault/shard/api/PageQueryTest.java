@@ -79,7 +79,7 @@ class PageQueryTest implements PageQuery.Cluster, PageQuery.Receiver {
   }
 
   private void runPage(int limit) {
-    new PageQuery(this, "a", new PostingRequest(1, List.of(), next, limit), this).start();
+    new PageQuery(this, List.of("a"), new PostingRequest(1, List.of(), next, limit), this).start();
   }
 
   @Override
@@ -110,11 +110,6 @@ class PageQueryTest implements PageQuery.Cluster, PageQuery.Receiver {
   @Override
   public boolean isOverdue() {
     return isOverdue;
-  }
-
-  @Override
-  public boolean isMatch(Outcome.Found record) {
-    return true;
   }
 
   @Override

@@ -231,7 +231,7 @@ final class DefectiveEngine implements EngineDecorator {
           postings.stream().filter(posting -> posting.tag().high() % 8 != 0).toList();
       case KEEPS_POSTINGS_OF_FIRST_LISTING ->
           isFirstPage && postings.size() < request.limit()
-              ? firstPostings.computeIfAbsent(request.keyHash(), _ -> postings)
+              ? firstPostings.computeIfAbsent(request.keyHashes().getFirst(), _ -> postings)
               : postings;
       case REPEATS_POSTING_AT_CURSOR ->
           isFirstPage
