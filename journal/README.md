@@ -100,6 +100,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 - [The directory's tables](directory.md)
 - [The directory of the oblivious engine](engine-directory.md)
+- [Lookup by index key](index-keys.md)
 - [PostgreSQL as a provider of the oblivious engine](engine-postgresql.md)
 - [Blocks of 512 bytes](engine-block-size.md)
 - [The Raft library](raft-library.md)
@@ -122,6 +123,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [The audit log](audit-log.md)
 - [Fetching several records in one request](batch-get.md)
 - [The FHIR endpoint](fhir.md)
+- [FHIR search, `$everything` and `$purge`](fhir-search.md)
 - [The client's transport](client-transport.md)
 - [Request forwarding and the memory of a gateway](request-forwarding.md)
 - [Damaged imports and incomplete exports](import-export-integrity.md)

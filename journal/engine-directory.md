@@ -58,6 +58,8 @@ at least 3,034 handles stayed free, and nothing overflowed.
 
 ## Room for index keys and transactions
 
+[Index keys](index-keys.md) have since taken one flag of the row, one of a write, and the first section.
+
 | Need | What is reserved |
 | --- | --- |
 | Index keys | A record's row has 7 flag bits, all zero. One will mean that a second table, keyed by the same tag, has the hashes of its keys. A record without keys gets no bytes and no lookup. The map from key to tags can be derived at load. |
