@@ -92,11 +92,13 @@ paths:
           description: Replaced.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Fhir-Indexed: {$ref: "#/components/headers/FhirIndexed"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
         "201":
           description: Created.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Fhir-Indexed: {$ref: "#/components/headers/FhirIndexed"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         4XX: {$ref: "#/components/responses/Rejected"}
@@ -139,11 +141,13 @@ paths:
           description: Replaced.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Fhir-Indexed: {$ref: "#/components/headers/FhirIndexed"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
         "201":
           description: Created.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Fhir-Indexed: {$ref: "#/components/headers/FhirIndexed"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         4XX: {$ref: "#/components/responses/Rejected"}
@@ -709,6 +713,9 @@ components:
       required: true
       description: Strong. Never repeats for an id, even after a delete.
       schema: {type: string}
+    FhirIndexed:
+      description: Only for an id of the form `[hospital/]Type/id`. Whether FHIR searches find the record.
+      schema: {type: boolean}
     Shard:
       required: true
       description: The record's shard, an index into `leaders` of `/v1/routing`.
@@ -735,7 +742,7 @@ components:
       in: header
       description: >-
         An RFC 9651 list of up to 16 strings or display strings, each of 1 to 256 bytes of UTF-8.
-        They replace the record's index keys.
+        They replace the record's index keys. The prefix `vadelma:` is reserved.
       schema: {type: string}
     IdempotencyKey:
       name: Idempotency-Key

@@ -33,6 +33,10 @@ class OpenApiTest {
       SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
   private static final String RECORD = "/v1/records/openapi";
 
+  /** Only some records have these. */
+  private static final Set<String> OPTIONAL_HEADERS =
+      Set.of("Vadelma-Index-Keys", "Vadelma-Fhir-Indexed");
+
   private final TestCluster cluster;
   private final JsonNode document;
   private final Set<String> calledOperations = new HashSet<>();
@@ -239,8 +243,10 @@ class OpenApiTest {
 
     documented
         .path("headers")
-        .fieldNames()
-        .forEachRemaining(
+        .propertyStream()
+        .map(Map.Entry::getKey)
+        .filter(name -> !OPTIONAL_HEADERS.contains(name))
+        .forEach(
             name ->
                 assertThat(response.getHeader(name.toLowerCase(Locale.ROOT)))
                     .as("%s: %s", description, name)

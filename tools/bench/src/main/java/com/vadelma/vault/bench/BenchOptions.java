@@ -174,6 +174,12 @@ public final class BenchOptions {
   boolean unconditional;
 
   @Option(
+      names = "--index-keys",
+      description =
+          "Store each record with two index keys: its own, and chart=N, which 250 records share.")
+  boolean hasIndexKeys;
+
+  @Option(
       names = "--retry",
       description = "Retry with an Idempotency-Key. Latency includes all attempts.")
   boolean retry;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The returned futures never fail. Thread-safe.
  */
 final class CheckedOperations {
+  private static final int CHART_RECORD_COUNT = 250;
   private static final int MAX_EXAMPLES = 10;
 
   private final RecordClient client;
@@ -177,7 +178,14 @@ final class CheckedOperations {
     byte[] body =
         bodies.generateBody(
             toRecordNumber(write.recordIndex), write.version, bodies.drawLength(arrival.random()));
-    return client.storeRecord(formatId(write.recordIndex), body, condition);
+    String id = formatId(write.recordIndex);
+    return client.storeRecord(
+        id,
+        body,
+        options.hasIndexKeys
+            ? condition.withIndexKeys(
+                List.of("chart=" + write.recordIndex / CHART_RECORD_COUNT, "id=" + id))
+            : condition);
   }
 
   private WriteState endWrite(
