@@ -54,7 +54,7 @@ class FhirConditionalTest extends FhirLookupTestBase {
   @ValueSource(strings = {"POST", "PUT"})
   void concurrentRequestsForOneIdentifierCreateOnePatient(String method) throws IOException {
     String hospital = "race" + method.length();
-    // Every request finishes its search before the first store is answered.
+    long writeCount = cluster.store.countWrites();
     cluster.store.delayNanos = TimeUnit.MILLISECONDS.toNanos(20);
     List<CompletableFuture<HttpResponse<byte[]>>> responses =
         IntStream.range(0, 9)
@@ -71,7 +71,22 @@ class FhirConditionalTest extends FhirLookupTestBase {
     }
 
     assertThat(statuses).containsOnly(200, 201).containsOnlyOnce(201);
+    assertThat(cluster.store.countWrites() - writeCount).isEqualTo(method.equals("POST") ? 1 : 9);
     assertThat(listMatches(hospital + "/Patient?" + CONDITION)).hasSize(1).containsAll(ids);
+  }
+
+  /** A type other than Patient has no key of its own id, so only the precondition protects it. */
+  @Test
+  void createDoesNotReplaceAResourceThatHasLostTheIdentifier() throws IOException {
+    var create =
+        createFhirPost("lost/Device", PATIENT.replace("Patient", "Device"))
+            .header("If-None-Exist", CONDITION);
+    String id = "lost/Device/" + parseJson(cluster.send(create)).path("id").asText();
+    storeResource(id, "'status':'inactive'");
+
+    assertThat(cluster.send(create).statusCode()).isEqualTo(409);
+
+    assertThat(parseJson(sendGet(id)).path("status").asText()).isEqualTo("inactive");
   }
 
   @Test

@@ -138,6 +138,19 @@ class FhirPurgeTest extends FhirLookupTestBase {
   }
 
   @Test
+  void conflictAfterTheFirstPageAlsoPrecedesAllDeletes() throws IOException {
+    storeObservations("last", 300);
+    List<String> ids = listMatches("last/Patient/1/$everything");
+    storeResource(
+        ids.getLast(), formatSubject("Patient/1") + ",'performer':[{'reference':'Patient/2'}]");
+
+    assertThat(cluster.send(createFhirPost("last/Patient/1/$purge", "")).statusCode())
+        .isEqualTo(409);
+
+    assertThat(listMatches("last/Patient/1/$everything")).isEqualTo(ids);
+  }
+
+  @Test
   void provenanceOfOneChartIsDeletedAndOtherReferrersAreNamed() throws IOException {
     storeResource(
         "own/Provenance/1",
