@@ -3,7 +3,7 @@
 ## Problem
 
 [Index keys](index-keys.md) find records, but a FHIR client sends none. A hospital needed a second database to know a patient's resources, and deleting a Patient
-left the rest of the chart. [The reference](../docs/reference/fhir.md#search) describes the result. **No part has run on a real cluster yet**; see "What remains".
+left the rest of the chart. [The reference](../docs/reference/fhir.md#search) describes the result.
 
 ## Decisions
 
@@ -18,13 +18,48 @@ Only the chosen options were built. The others were rejected by reasoning, so th
 | A reference's key | The hospital and the id, without the type or the base URL. The search checks both in the fetched resource. | With the type: 12,196 of the 19,485 references in the sample data are `urn:uuid:`, which has none, and `subject=1` has none either. |
 | The searched type | The query's scopes, so other types are not fetched | A key for each type and patient: a second key on each resource, for `$everything`. |
 | An identifier's key | The value, without the system | Both forms: two keys for each identifier. |
-| An absolute URL | Local only if it starts with the request's base URL | Always local: another server's `Patient/1` would enter this patient's chart, and be purged. |
+| An absolute URL | Local if it starts with the request's base URL, or any gateway's | Always local: another server's `Patient/1` would enter this patient's chart, and be purged. Only the request's, as first built: a `Location` of one gateway was foreign at the next, so a purge there answered 200 and left the resource. |
 | `_id` | Fetches by id, one after another | A key for every resource |
 | Reading a resource | One streaming pass along a trie of paths | A tree: 16 MiB of `{}` are millions of nodes. |
 | Several values of the indexed parameter | 400 | One query for each: the pages would need a merged cursor. |
-| Conditional create, update, delete | 400 | A query and then a write. Two creates can both find nothing, and so can two updates. A delete can pin its one match with `If-Match`, but not exclude a second match. An id derived from the identifier serializes conditional creates only, and not against a plain create. |
 
-`$purge` deletes with the version that it saw in the compartment, repeats passes until one is empty, and deletes the Patient last. Once a delete may have happened, each refusal becomes 504, since a refusal promises no effect.
+## Over 16 keys
+
+The first build refused such a resource. That refused a large Group and a Provenance that lists a chart by `urn:uuid:`, failed their restore, and stopped a conversion.
+
+| Option | Verdict |
+| --- | --- |
+| More keys | Any limit is too low for a Group, and each store with keys is padded to the limit. |
+| Coarser keys, as buckets of the hashes | All of a resource's keys must fall into 16 buckets, so there can be only about 16, and they select nothing. |
+| One overflow key for each hospital | A Patient with 17 identifiers would be fetched by every chart. |
+| **One for references and one for identifiers** | A search lists its key and the overflow key in one request. Two requests could miss a resource that crosses the limit between them. |
+
+The cost is linear: with one such Provenance for each of 10,000 patients, each chart fetches 10,000 records. The sample data has none. Since these resources are large, filters now run off the event loop.
+
+## `$purge`
+
+It deletes with the version that it saw in the compartment, repeats passes until one is empty, and deletes the Patient last. Once a delete may have happened, each refusal becomes 504, since a refusal promises no effect.
+
+| Problem | Decision |
+| --- | --- |
+| The first build followed the compartment, so the purge of a merged duplicate deleted the surviving Patient that links to it. | A first pass answers 409 with the shared resources. The deleting passes check again, so a resource that becomes shared stays. An option to skip them was rejected: its 200 would not mean erased. |
+| A `urn:uuid:` reference has no type, and most in the sample data are of that kind. Counting each as a patient would refuse every chart with a performer. | It counts if it is the subject, or if a Patient has the id. That costs one fetch for each distinct id. It misses a patient who has no Patient resource and is not the subject. |
+| A first pass with the deadline of 4 s would never end for a large chart, since each repetition starts again. | It runs while the client is connected, and returns only conflicts, so it uses no rate limit. |
+| A second model found by reading that a purge's 200 could precede the backup of its deletes: attempt 1 deletes in shard A and gets 504, and attempt 2 finds nothing. `recover` then brings the resource back, as in [L24](bugs/L24-results-ahead-of-backup.md). | A last listing waits for the proven backup of every shard. A conditional delete without a match does the same. |
+| R4's compartment omits Device, so a purge leaves the patient's implants. | The answer names such types. |
+
+## Conditional writes
+
+I first held that they need transactions, since two requests can both find nothing. But they need only meet at one record. A new resource's id is a keyed hash of the hospital, the type and the identifier,
+and its store has `If-None-Match: *`. The loser searches again, and the query's guarantee makes it find the winner. A match is written with `If-Match`.
+
+| Case | Decision |
+| --- | --- |
+| Other conditions, or an identifier without its system | 400. Two texts that select the same resource would give two ids. |
+| An update without a match, whose body has an id | 400. Two such requests would not meet. |
+| The id belongs to a resource that has lost the identifier | 409. Trying a second id is unsafe: a request can pass the first while it is deleted, and another then takes it. |
+| The Patient of that id was deleted, and its chart was not | 409, found by one listing. Otherwise the next person with that record number would inherit the chart. |
+| A concurrent plain create | Not excluded. It checks nothing, so the same duplicate results if it runs second. |
 
 ## Figures
 
@@ -41,17 +76,15 @@ One run of a throwaway program over the 5,616 Synthea resources of the sample da
 
 HAPI's strict parser accepted the CapabilityStatement (113 KB), search pages and the outcomes, from gateways with a fake shard.
 
+## Tests
+
+Five mutations each fail a test: no first pass, no wait for the backups in the gateway or in the shard, and no precondition on a create or on a match. Two of them passed at first.
+The conflicts were all on the first page, where the deleting pass also finds them before any delete. And concurrent creates that overwrite each other still leave one patient, so the test now counts the writes.
+
 ## What remains
 
-1. **Run it on a real cluster.** The gateway's tests use a fake shard that ignores scopes and key hashes, so no committed test covers `listScopes`. With a temporary fake that honoured both, `IssuerTest` and 26 of the 27 cases of `FhirSearchTest` passed. The other, a purge's race, needs the fake to list a record without the key.
-   The acceptance tests and those of the command line have not run with this change.
-   Add to them: a search by record number, `$everything` and `$purge` through HAPI and an npm client, after `import` and with a gateway killed; and a search after the conversion of a released fixture, since only `ConvertedKeys` has a test, and not its caller.
-2. **Over 16 keys is a refusal, and that is a regression.** It refuses a large Group, and a Provenance that lists a whole chart by `urn:uuid:`. It also fails their restore, and stops a conversion, after which the earlier release still runs.
-   The fix: give such a resource one overflow key of its hospital, and list both keys in one `PostingRequest`. Two separate queries could miss a resource that crosses the limit between them. Rewriting `urn:uuid:` references in `import` would keep Provenances below the limit.
-3. **Resources without keys are omitted silently** in two cases: those that an earlier build stored on the new engine, and those that the conversion keeps as unreadable. The first need a new store, as by `export` and `import`. For the second, `vadelma unreadable` lists the ids.
-4. **Decide whether `$purge` should delete shared resources.** It follows the compartment, so purging a merged duplicate deletes the surviving Patient that links to it. The alternative is a first pass that answers 409 if a resource is also another patient's.
-5. Measure a chart of 250 records against the 100 ms target, and the main job with FHIR ids. A write through `/fhir` parses its body once more for the keys, which could share the pass of `FhirResource`.
-6. A filter parses its candidate on the event loop, whatever its size. `PageQuery` needs an asynchronous filter for large resources.
-7. The conversion's estimate of a shard's blocks omits the keys' bytes.
-8. Docs: `docs/reference/index-keys.md` still says that FHIR resources get no keys, and lacks the reserved prefix. `docs/operations/import-export.md` says that there is no search. The conversion's page lacks the refusal, and the OpenAPI file and the HTTP reference lack `Vadelma-Fhir-Indexed`. The README and the changelog lack the feature.
-9. Not built: conditional writes (with transactions), searches in a batch, string parameters, `_include`, `_revinclude`, `_sort`, `_since`, and `patient/` scopes. `urn:vadelma:operation:purge` has no OperationDefinition.
+- Resources that the conversion keeps as unreadable have no keys, so searches omit them. Their ids and contents are unknown, and a key that every search lists would refuse all searches.
+- A write through `/fhir` parses its body once more for the keys, which could share the pass of `FhirResource`.
+- The conversion's estimate of a shard's blocks omits the keys' bytes.
+- `import` does not use the search for its conditional entries, and keeps `urn:uuid:` references. With their types, a Provenance would need no overflow key.
+- Not built: searches in a batch, string parameters, `_include`, `_revinclude`, `_sort`, `_since`, and `patient/` scopes. `urn:vadelma:operation:purge` has no OperationDefinition.

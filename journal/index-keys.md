@@ -82,11 +82,15 @@ The test of the largest record found that the Java client's JSON parser refused 
 
 The header is parsed by `org.greenbytes.http:structured-fields` 0.6, which has display strings and no dependencies. Its exceptions have the input, so none is passed on.
 
+## Beside the paged engine
+
+The first build added the keys to every forwarded store and record, which a gateway of 0.4.0 would have read as a deadline. A store with keys now has its own kind, and a record's keys are an optional last field.
+So messages without keys keep their bytes. With the paged engine the gateway refuses keys and queries, and audits a refused query under an action that 0.4.0 knows.
+
 ## What remains
 
 - The target of 100 ms at p99 for a chart of 250 uncached records is not measured, nor the main job with two keys on every record.
-- FHIR resources get no keys. Once they do, `export` must tell derived keys from given ones, or it writes every resource as an envelope. A resource line in `import` now removes the record's keys.
 - The fault suite and the leakage suite have no queries.
-- Forwarded stores and records, a split's messages and `ImportPlaceholder` have new fields under their old format versions. Raise those if the oblivious engine is released without this change.
+- A split's messages and `ImportPlaceholder` got new fields under their old format versions, before any release had them.
 - A listing does not carry its requester, so a shard counts it as interactive work of the default one.
 - A query's key is not audited. An auditor sees the records that were returned, but not for whom an empty query looked.
