@@ -7,11 +7,13 @@ import com.vadelma.vault.common.FreePorts;
 import com.vadelma.vault.common.GatewayConfig.Role;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.common.ShardSettings.Engine;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,13 @@ public final class LocalTopology {
   private static final int MAX_COUNT = 250;
   private static final int PORTS_PER_GATEWAY = 3;
   private static final int POSTGRESQL_PORT = 5432;
+
+  /**
+   * Without a network, the wait for a round is most of a request's time. A delay below this one
+   * adds more cover than it saves; see journal/segment-reuse.md.
+   */
+  private static final SettingsOverrides LOOPBACK_SETTINGS =
+      new SettingsOverrides(Map.of("round_delay_micros", 5000));
 
   private LocalTopology() {}
 
@@ -112,7 +121,9 @@ public final class LocalTopology {
     for (int index = 0; index < workerCount; index++) {
       gateways.add(createWorker("w" + index, nextPort++));
     }
-    var topology = new Topology(null, null, null, null, null, null, gateways, nodes);
+    SettingsOverrides settings =
+        options.settings.toSettings().engine() == Engine.OBLIVIOUS ? LOOPBACK_SETTINGS : null;
+    var topology = new Topology(null, null, null, null, settings, null, gateways, nodes);
     return options.topologyEditor.apply(applyOptions(topology, options));
   }
 

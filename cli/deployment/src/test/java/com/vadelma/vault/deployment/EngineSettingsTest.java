@@ -44,6 +44,18 @@ class EngineSettingsTest {
   }
 
   @Test
+  void localClusterHasAShorterRoundDelayUnlessItIsSet() throws IOException {
+    LocalClusterOptions options = createOptions("oblivious", "full");
+    assertThat(readRoundDelayMicros(options)).isEqualTo(5000);
+    options.overrideSettings(new SettingsOverrides(Map.of("round_delay_micros", 7000)));
+    assertThat(readRoundDelayMicros(options)).isEqualTo(7000);
+  }
+
+  private static int readRoundDelayMicros(LocalClusterOptions options) throws IOException {
+    return LocalTopology.createTopology(options).resolveSettings().toSettings().roundDelayMicros();
+  }
+
+  @Test
   void filesWithoutEngineKeysSelectThePagedEngine() throws IOException {
     Deployment deployment = createDeployment("paged", "full");
     Path stateFile = deployment.getAuthorityFile("deployment.json");
