@@ -75,20 +75,24 @@ final class Router {
 
   /** Returns the index of the gateway that leads the shard of {@code id}, or -1 if unknown. */
   int findLeader(@Nullable String id) {
+    int[] leaders = table.leaderByShard();
+    int shard = id == null || shardCache.length == 0 ? -1 : findShard(id);
+    return shard >= 0 && shard < leaders.length ? leaders[shard] : -1;
+  }
+
+  /** Returns the shard of {@code id}, or -1 if unknown. Requires leader routing. */
+  int findShard(String id) {
     RoutingTable current = table;
-    int[] leaders = current.leaderByShard();
-    if (id == null || leaders.length == 0 || shardCache.length == 0) {
+    ThreadLocal<ShardHash> hashes = shardHashes;
+    if (current.leaderByShard().length == 0) {
       return -1;
     }
-    ThreadLocal<ShardHash> hashes = shardHashes;
-    int shard =
-        hashes == null
-            ? findCachedShard(id)
-            : ShardHash.selectShard(
-                hashes.get().computeHash(id.getBytes(StandardCharsets.UTF_8)),
-                leaders.length - current.children().size(),
-                current.children());
-    return shard >= 0 && shard < leaders.length ? leaders[shard] : -1;
+    return hashes == null
+        ? findCachedShard(id)
+        : ShardHash.selectShard(
+            hashes.get().computeHash(id.getBytes(StandardCharsets.UTF_8)),
+            current.leaderByShard().length - current.children().size(),
+            current.children());
   }
 
   private int findCachedShard(String id) {

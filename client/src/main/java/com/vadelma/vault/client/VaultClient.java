@@ -1,5 +1,6 @@
 package com.vadelma.vault.client;
 
+import java.util.function.ToIntFunction;
 import com.vadelma.vault.network.IndexKeysHeader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -245,6 +246,16 @@ public final class VaultClient implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Returns a function from an id to its present shard, so that bulk work can keep a queue for each.
+   * The function gives -1 if the credential gets no routing key, and does not follow later splits.
+   */
+  public ToIntFunction<String> fetchShardFunction() {
+    Router snapshot = new Router(transport.gateways, 1);
+    snapshot.updateLeaders(call(ApiRequest.of("GET", "/v1/routing")).parseJson());
+    return snapshot::findShard;
   }
 
   public List<URI> getGatewayUrls() {

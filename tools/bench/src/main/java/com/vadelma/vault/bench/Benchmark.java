@@ -1,5 +1,6 @@
 package com.vadelma.vault.bench;
 
+import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.bench.BenchReport.BulkReport;
 import com.vadelma.vault.bench.CheckedOperations.Arrival;
 import com.vadelma.vault.bench.CheckedOperations.FetchResult;
@@ -26,6 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -165,10 +168,9 @@ public final class Benchmark {
         runBulkPhase(
             "read-back",
             readBackCount,
-            (arrival, task) ->
-                operations
-                    .fetchRecord(arrival, selectReadBackIndex(task, readBackCount, recordCount))
-                    .thenApply(FetchResult::answered));
+            task -> selectReadBackIndex(task, readBackCount, recordCount),
+            (arrival, recordIndex) ->
+                operations.fetchRecord(arrival, recordIndex).thenApply(FetchResult::answered));
     storeRecords(
         "restore",
         index ->
@@ -322,12 +324,20 @@ public final class Benchmark {
   }
 
   private @Nullable BulkReport runBulkPhase(
-      String name, int taskCount, BiFunction<Arrival, Integer, CompletableFuture<Boolean>> task)
+      String name,
+      int taskCount,
+      IntUnaryOperator recordIndexOfTask,
+      BiFunction<Arrival, Integer, CompletableFuture<Boolean>> task)
       throws IOException, InterruptedException {
     if (taskCount == 0 || stopRequested.getAsBoolean()) {
       return null;
     }
-    var traffic = new BulkTraffic(taskCount, task);
+    ToIntFunction<String> shardOfId = fetchShardFunction();
+    var traffic =
+        new BulkTraffic(
+            IntStream.range(0, taskCount).map(recordIndexOfTask),
+            recordIndex -> shardOfId.applyAsInt(operations.formatId(recordIndex)),
+            task);
     long startNanos = System.nanoTime();
     var driver =
         new Driver(
@@ -369,6 +379,16 @@ public final class Benchmark {
     progress.printf(
         Locale.ROOT, "%s: %,d records at %,d/s%n", name, completedCount, report.recordsPerSecond());
     return report;
+  }
+
+  /** A phase must also start while the cluster refuses requests, and then has one queue. */
+  private ToIntFunction<String> fetchShardFunction() {
+    try {
+      return monitoringClient.fetchShardFunction();
+    } catch (VaultException e) {
+      progress.println("the shards are unknown, so a slow one delays all: " + e.getMessage());
+      return _ -> -1;
+    }
   }
 
   private void observeSeconds(
@@ -416,9 +436,10 @@ public final class Benchmark {
     return runBulkPhase(
         phase,
         indexes.length,
-        (arrival, task) ->
+        task -> indexes[task],
+        (arrival, recordIndex) ->
             operations
-                .storeRecord(arrival, indexes[task])
+                .storeRecord(arrival, recordIndex)
                 .thenApply(outcome -> outcome == WriteState.APPLIED));
   }
 }

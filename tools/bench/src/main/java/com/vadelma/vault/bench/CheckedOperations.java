@@ -225,7 +225,7 @@ final class CheckedOperations {
     return (long) recordIndex * options.partitionCount + options.partitionIndex;
   }
 
-  private String formatId(int recordIndex) {
+  String formatId(int recordIndex) {
     return idPrefix + toRecordNumber(recordIndex);
   }
 }
