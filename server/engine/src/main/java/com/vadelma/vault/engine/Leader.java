@@ -149,6 +149,7 @@ final class Leader implements RecordImporter {
         new GrowthLimit(
             directory,
             storage,
+            environment.membership(),
             () -> Math.ceilDiv(environment.shardCount().getAsInt(), splits.countParts()),
             splits::computeUnreservedFraction);
   }

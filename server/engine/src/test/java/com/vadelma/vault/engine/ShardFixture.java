@@ -74,6 +74,7 @@ final class ShardFixture {
   long commitNanos = COMMIT_NANOS;
   long jobNanos = JOB_NANOS;
   long startTerm = -1;
+  int shardCount = 1;
   int badShareCount;
   boolean answersHeartbeats = true;
 
@@ -106,7 +107,7 @@ final class ShardFixture {
     environment =
         new EngineEnvironment(
             0,
-            () -> 1,
+            () -> shardCount,
             settings,
             scheduler,
             random,

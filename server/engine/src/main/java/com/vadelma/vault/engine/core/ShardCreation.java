@@ -5,6 +5,7 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.blocks.BlockTable;
 import com.vadelma.vault.directory.commands.Command;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Chooses the format of a new shard. */
 public final class ShardCreation {
@@ -16,14 +17,17 @@ public final class ShardCreation {
   public static Command.Create createFormat(
       int shard, ShardSettings settings, Membership membership, int reservedBlockCount) {
     return new Command.Create(
-        selectClosingProvider(shard, membership),
+        listClosingProviders(shard + 1, membership)[shard],
         settings.padFormat().getPadBytes(),
         settings.dummyRatio(),
         reservedBlockCount);
   }
 
-  /** The closing provider has most of the traffic, so the role rotates and avoids PostgreSQL. */
-  private static int selectClosingProvider(int shard, Membership membership) {
+  /**
+   * Returns the closing provider that each shard would get now. That provider has most of the
+   * traffic, so the role rotates and avoids PostgreSQL.
+   */
+  public static int[] listClosingProviders(int shardCount, Membership membership) {
     List<Integer> nativeProviders =
         membership.nodes().stream()
             .map(Membership.StorageMember::provider)
@@ -34,8 +38,12 @@ public final class ShardCreation {
                         .allMatch(node -> node.kind() == Membership.StorageKind.NATIVE))
             .sorted()
             .toList();
-    return nativeProviders.isEmpty()
-        ? shard % Membership.PROVIDER_COUNT
-        : nativeProviders.get(shard % nativeProviders.size());
+    return IntStream.range(0, shardCount)
+        .map(
+            shard ->
+                nativeProviders.isEmpty()
+                    ? shard % Membership.PROVIDER_COUNT
+                    : nativeProviders.get(shard % nativeProviders.size()))
+        .toArray();
   }
 }

@@ -11,6 +11,7 @@ import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.records.RecordEntry;
 import com.vadelma.vault.directory.schedule.PublicSizes;
 import com.vadelma.vault.directory.state.ShardDirectory;
+import com.vadelma.vault.engine.core.ShardCreation;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.storage.ShardStorage;
 import com.vadelma.vault.storage.repair.ProviderSpace;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -50,6 +52,7 @@ public final class GrowthLimit {
 
   private final ShardDirectory directory;
   private final ShardStorage storage;
+  private final Supplier<Membership> membership;
   private final IntSupplier shardCount;
   private final long[] requiredBytes = new long[Membership.PROVIDER_COUNT];
   private final DoubleSupplier movingFraction;
@@ -69,34 +72,45 @@ public final class GrowthLimit {
   public GrowthLimit(
       ShardDirectory directory,
       ShardStorage storage,
+      Supplier<Membership> membership,
       IntSupplier shardCount,
       DoubleSupplier movingFraction) {
     this.movingFraction = movingFraction;
     this.directory = directory;
     this.storage = storage;
+    this.membership = membership;
     this.shardCount = shardCount;
   }
 
-  /** Visits every array. It assumes that all shards have as much growth ahead as this one. */
+  /** Visits every array. It assumes that all shards have as much growth ahead, in each role. */
   public void updateLimit() {
     Command.Create format = directory.getFormat();
     if (format == null) {
       return;
     }
     long[] storedBytes = countStoredBytes();
+    double[] growthBytes = new double[Membership.PROVIDER_COUNT];
+    double[] regrowthBytes = new double[Membership.PROVIDER_COUNT];
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      requiredBytes[provider] =
+          Math.max(storedBytes[provider], (long) estimateBytes(format, provider));
+      growthBytes[provider] = (double) (requiredBytes[provider] - storedBytes[provider]);
+      regrowthBytes[provider] =
+          Math.max(0, highestBytes[provider] - (double) storedBytes[provider]);
+    }
+    int[] closingCounts = countClosingShards();
     double maxGrowth = 0;
     boolean fitsHighestCount = true;
     hasSpace = true;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       ProviderSpace space = storage.measureSpace(provider);
-      requiredBytes[provider] =
-          Math.max(storedBytes[provider], (long) estimateBytes(format, provider));
+      int closingCount = closingCounts[provider];
       double growth =
-          computeGrowth(space, (double) (requiredBytes[provider] - storedBytes[provider]));
+          computeGrowth(space, sumOverShards(growthBytes, format, provider, closingCount));
       hasSpace &= space.spareRatio() >= computeSpareRatio(growth, MAX_USED_FRACTION);
       maxGrowth = Math.max(maxGrowth, growth);
       double regrowth =
-          computeGrowth(space, highestBytes[provider] - (double) storedBytes[provider]);
+          computeGrowth(space, sumOverShards(regrowthBytes, format, provider, closingCount));
       fitsHighestCount &= space.spareRatio() >= computeSpareRatio(regrowth, MAX_REUSED_FRACTION);
     }
     minSpareRatio = computeSpareRatio(maxGrowth, MAX_USED_FRACTION);
@@ -106,10 +120,38 @@ public final class GrowthLimit {
     }
   }
 
-  /** Returns the bytes to come per used byte, if each shard adds {@code shardBytes}. */
-  private double computeGrowth(ProviderSpace space, double shardBytes) {
-    double pendingBytes =
-        Math.max(0, shardBytes) * space.expansion() * shardCount.getAsInt() + space.incomingBytes();
+  /** Returns by provider how many shards have their closing shares there. */
+  private int[] countClosingShards() {
+    int[] counts = new int[Membership.PROVIDER_COUNT];
+    for (int provider :
+        ShardCreation.listClosingProviders(shardCount.getAsInt(), membership.get())) {
+      counts[provider]++;
+    }
+    return counts;
+  }
+
+  /**
+   * Returns what all shards add at {@code provider}, of which {@code closingCount} have the closing
+   * role there, if this one adds {@code bytesByProvider}.
+   */
+  private double sumOverShards(
+      double[] bytesByProvider, Command.Create format, int provider, int closingCount) {
+    double closingBytes = bytesByProvider[format.closingProvider()];
+    boolean isClosing = provider == format.closingProvider();
+    double padBytes =
+        isClosing
+            ? (Arrays.stream(bytesByProvider).sum() - closingBytes) / (bytesByProvider.length - 1)
+            : bytesByProvider[provider];
+    int otherCount = Math.max(0, shardCount.getAsInt() - 1);
+    int otherClosingCount = Math.clamp(closingCount - (isClosing ? 1 : 0), 0, otherCount);
+    return bytesByProvider[provider]
+        + otherClosingCount * closingBytes
+        + (otherCount - otherClosingCount) * padBytes;
+  }
+
+  /** Returns the bytes to come per used byte, if the shards add {@code addedBytes}. */
+  private double computeGrowth(ProviderSpace space, double addedBytes) {
+    double pendingBytes = addedBytes * space.expansion() + space.incomingBytes();
     return space.usedBytes() > 0
         ? pendingBytes / space.usedBytes() + movingFraction.getAsDouble()
         : 0;
