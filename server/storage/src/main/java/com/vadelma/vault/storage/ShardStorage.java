@@ -246,7 +246,8 @@ public final class ShardStorage {
 
   /**
    * Reports the end of an array's write, which another thread's store may have run. The nodes that
-   * missed it get a write probe, and a failure spends the provider's retry budget.
+   * missed it get a write probe, later layouts avoid those that stay slow, and a failure spends the
+   * provider's retry budget.
    *
    * @param receipt null if the write failed
    */
@@ -257,6 +258,9 @@ public final class ShardStorage {
       StorageNode node = table.findNode(array.layout(), column);
       if (node != null && (receipt == null || !isComplete(receipt, column))) {
         prober.requestWriteProbe(node, Request.Put.Stream.DATA);
+      }
+      if (node != null && receipt != null) {
+        health.recordWriteSpeed(node, (receipt.slowColumns() & 1 << column) != 0);
       }
     }
   }

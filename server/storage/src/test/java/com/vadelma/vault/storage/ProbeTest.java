@@ -131,7 +131,7 @@ class ProbeTest {
     fixture.runUntil(fixture.storage::isWritable);
     for (int count = 0; count < 20; count++) {
       StoredArray array = fixture.planArray(0, arraySlots, StoredArray.SHARE_BYTES);
-      fixture.storage.recordWrite(array, new WriteReceipt(0, array.layout(), new long[6]));
+      fixture.storage.recordWrite(array, new WriteReceipt(0, array.layout(), new long[6], 0));
       assertThat(fixture.storage.isWritable()).isTrue();
     }
     fixture.storage.recordWrite(fixture.planArray(0, arraySlots, StoredArray.SHARE_BYTES), null);

@@ -146,10 +146,11 @@ final class MessageCodec {
   private static void writeReceipt(ByteBuf output, WriteReceipt receipt) {
     writeLayout(output.writeInt(receipt.provider()), receipt.layout());
     writeLongs(output, receipt.incarnations());
+    output.writeInt(receipt.slowColumns());
   }
 
   private static WriteReceipt readReceipt(ByteBuf input) {
-    return new WriteReceipt(input.readInt(), readLayout(input), readLongs(input));
+    return new WriteReceipt(input.readInt(), readLayout(input), readLongs(input), input.readInt());
   }
 
   static void writeLayout(ByteBuf output, Layout layout) {

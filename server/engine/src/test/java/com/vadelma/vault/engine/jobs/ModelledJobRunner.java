@@ -55,7 +55,7 @@ final class ModelledJobRunner implements JobRunner {
     long[] incarnations = new long[array.layout().nodeIds().size()];
     // No node restarts.
     Arrays.fill(incarnations, 1);
-    return new WriteReceipt(array.provider(), array.layout(), incarnations);
+    return new WriteReceipt(array.provider(), array.layout(), incarnations, 0);
   }
 
   private void runTick() {

@@ -62,8 +62,9 @@ public interface ArrayStore {
    *
    * @param layout the written one, with its incomplete columns
    * @param incarnations by column, that of the node which acknowledged all its puts
+   * @param slowColumns the bit mask of the columns whose puts took much longer than the others'
    */
-  record WriteReceipt(int provider, Layout layout, long[] incarnations) {}
+  record WriteReceipt(int provider, Layout layout, long[] incarnations, int slowColumns) {}
 
   /**
    * Reads {@code slots}, and passes each authentic one to {@code sink} exactly once. A get without

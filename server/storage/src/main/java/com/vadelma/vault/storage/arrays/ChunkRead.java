@@ -20,6 +20,7 @@ import java.util.List;
  *   at once      if that node is late or lacks the array, and enough others are responsive
  *   by a timer   when its get becomes late, and enough others are responsive
  *   by a reply   that fails, lacks the item or does not authenticate
+ * A hedge skips backlogged nodes, until its own gets are late or the attempt ends.
  * When no get is outstanding, the attempt ends. A pending item is then
  *   given up     at its second conclusive failure
  *   requested from all columns again, after a backoff, in any other case
@@ -66,11 +67,17 @@ final class ChunkRead {
   }
 
   void start() {
+    boolean hasSkippedColumn = false;
     for (ItemRead item : items) {
       int column = item.isStriped() ? item.getOwnColumn() : selectCopy(item);
       StorageNode node = table.findNode(item.layout, column);
       if (node == null) {
         requestAllColumns(item);
+        continue;
+      }
+      if (node.isBacklogged(trafficClass) && canHedge(item)) {
+        hasSkippedColumn = true;
+        hedgeItem(item);
         continue;
       }
       NodeGet get = addPart(node, item, column);
@@ -79,8 +86,11 @@ final class ChunkRead {
           get.isHedgedAtOnce = true;
           context.metrics.countHedge();
         }
-        requestAllColumns(item);
+        hedgeItem(item);
       }
+    }
+    if (hasSkippedColumn) {
+      context.metrics.countHedge();
     }
     sendGets();
     endAttemptIfIdle();
@@ -117,6 +127,18 @@ final class ChunkRead {
     return responsiveCount >= item.layout.width();
   }
 
+  /** Requires {@link #canHedge}. */
+  private void hedgeItem(ItemRead item) {
+    for (int column = 0; column < item.layout.nodeIds().size(); column++) {
+      StorageNode node = table.findNode(item.layout, column);
+      if (node != null && node.isBacklogged(trafficClass)) {
+        item.skippedColumns |= 1 << column & ~item.requestedColumns;
+      }
+    }
+    item.requestedColumns |= item.skippedColumns;
+    requestAllColumns(item);
+  }
+
   private void requestAllColumns(ItemRead item) {
     int otherColumns = item.getAllColumns() & ~item.requestedColumns;
     for (; otherColumns != 0; otherColumns &= otherColumns - 1) {
@@ -139,7 +161,7 @@ final class ChunkRead {
       index++;
     }
     if (index == unsentGets.size()) {
-      unsentGets.add(new NodeGet(node, slotBytes, isLog));
+      unsentGets.add(new NodeGet(node, trafficClass, slotBytes, isLog));
     }
     NodeGet get = unsentGets.get(index);
     get.addPart(item, column);
@@ -191,11 +213,16 @@ final class ChunkRead {
     boolean isPostponed = false;
     for (int part = 0; part < get.getPartCount(); part++) {
       ItemRead item = get.getItem(part);
+      if (item.pendingSlots != 0 && item.skippedColumns != 0) {
+        item.requestedColumns &= ~item.skippedColumns;
+        item.skippedColumns = 0;
+        requestAllColumns(item);
+      }
       if (item.pendingSlots == 0 || item.requestedColumns == item.getAllColumns()) {
         continue;
       }
       if (canHedge(item)) {
-        requestAllColumns(item);
+        hedgeItem(item);
         hasHedged = true;
       } else {
         isPostponed = true;

@@ -6,6 +6,8 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.storage.arrays.ArrayStore.WriteReceipt;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.StorageNode;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -14,6 +16,10 @@ import java.util.stream.IntStream;
  * bit masks.
  */
 final class ColumnWrites {
+  // A column is slow if its mean latency exceeds this multiple of the median, plus the margin.
+  private static final int SLOW_LATENCY_MULTIPLE = 3;
+  private static final long SLOW_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   final int quorum;
 
   private final NodeTable table;
@@ -22,6 +28,11 @@ final class ColumnWrites {
   private final Runnable onResponse;
   private final int[] outstandingCounts;
   private final long[] incarnations;
+  private final int[] sentCounts;
+
+  /** By column, the times of all responses minus those of all puts. The terms may overflow. */
+  private final long[] latencySums;
+
   private int liveColumns;
   private int columnsWithIncarnation;
   private String lastFailure = "a node has left the cluster";
@@ -35,6 +46,8 @@ final class ColumnWrites {
     int columnCount = layout.nodeIds().size();
     outstandingCounts = new int[columnCount];
     incarnations = new long[columnCount];
+    sentCounts = new int[columnCount];
+    latencySums = new long[columnCount];
     liveColumns = (1 << columnCount) - 1;
   }
 
@@ -82,11 +95,14 @@ final class ColumnWrites {
       return;
     }
     outstandingCounts[column]++;
+    sentCounts[column]++;
+    latencySums[column] -= table.nanoTime();
     table.sendPut(node, put, response -> handleResponse(column, node, response));
   }
 
   private void handleResponse(int column, StorageNode node, Response response) {
     outstandingCounts[column]--;
+    latencySums[column] += table.nanoTime();
     // A node that restarted between two puts may have lost the first one.
     if (response instanceof Response.Done done
         && ((columnsWithIncarnation & 1 << column) == 0
@@ -118,6 +134,26 @@ final class ColumnWrites {
     return new WriteReceipt(
         provider,
         new Layout(layout.width(), layout.nodeIds(), incompleteColumns),
-        incarnations.clone());
+        incarnations.clone(),
+        findSlowColumns());
+  }
+
+  /** An unanswered put counts with its present age. */
+  private int findSlowColumns() {
+    long nowNanos = table.nanoTime();
+    long[] meanNanos = new long[sentCounts.length];
+    Arrays.setAll(
+        meanNanos,
+        column ->
+            (latencySums[column] + outstandingCounts[column] * nowNanos)
+                / Math.max(1, sentCounts[column]));
+    long[] sortedNanos = meanNanos.clone();
+    Arrays.sort(sortedNanos);
+    long maxNanos = SLOW_LATENCY_MULTIPLE * sortedNanos[sortedNanos.length / 2] + SLOW_MARGIN_NANOS;
+    int columns = 0;
+    for (int column = 0; column < meanNanos.length; column++) {
+      columns |= meanNanos[column] > maxNanos ? 1 << column : 0;
+    }
+    return columns;
   }
 }

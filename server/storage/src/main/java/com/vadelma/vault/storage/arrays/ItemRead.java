@@ -38,6 +38,9 @@ final class ItemRead {
   int answeredColumns;
   int holdingColumns;
 
+  /** The columns that count as requested, but whose backlogged nodes got no get. */
+  int skippedColumns;
+
   /** By column, the replies from which the item can be rebuilt; null until it has one. */
   @Nullable Piece @Nullable [] pieces;
 
@@ -99,6 +102,7 @@ final class ItemRead {
     requestedColumns = 0;
     answeredColumns = 0;
     holdingColumns = 0;
+    skippedColumns = 0;
     pieces = null;
   }
 }

@@ -44,9 +44,9 @@ final class NodeGet {
   private int slotCount;
   private @Nullable Response reply;
 
-  NodeGet(StorageNode node, int slotBytes, boolean isLog) {
+  NodeGet(StorageNode node, TrafficClass trafficClass, int slotBytes, boolean isLog) {
     this.node = node;
-    number = node.assignGetNumber();
+    number = node.assignGetNumber(trafficClass);
     this.slotBytes = slotBytes;
     this.isLog = isLog;
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The nodes of one operator form a ring, and each shard takes consecutive ones from its own
  * starting point. So all its arrays have the same data nodes, a round sends few gets, and all
- * shards together load the nodes evenly. An unhealthy node is replaced in its column only.
+ * shards together load the nodes evenly. An unhealthy or slow node is replaced in its column only.
  */
 public final class Placement {
   private final NodeTable table;
@@ -97,9 +97,12 @@ public final class Placement {
 
   private int getPenalty(StorageNode node) {
     if (!node.acceptsWrites() || node.isVerificationOverdue(table.nanoTime())) {
+      return 4;
+    }
+    if (node.isLowOnSpace() || node.losesPieces() || node.needsWriteProbe) {
       return 2;
     }
-    return node.isLowOnSpace() || node.losesPieces() || node.needsWriteProbe ? 1 : 0;
+    return node.slowWrites.isAvoided(table.nanoTime()) ? 1 : 0;
   }
 
   /** Returns the healthiest group's layout, or null if none has a verified write quorum. */

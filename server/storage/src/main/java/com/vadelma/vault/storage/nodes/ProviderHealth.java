@@ -8,12 +8,16 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Summarizes a leader's nodes by provider. Admission, placement and reports all read these
  * summaries, so they cannot disagree.
  */
 public final class ProviderHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(ProviderHealth.class);
+
   private final NodeTable table;
   private final List<Placement> placements = new ArrayList<>();
   private final List<RetryBudget> budgets = new ArrayList<>();
@@ -39,6 +43,18 @@ public final class ProviderHealth {
   /** Charges a finished write to the provider's {@link RetryBudget}. */
   public void recordWrite(int provider, long byteCount, boolean isDurable) {
     budgets.get(provider).recordWrite(byteCount, isDurable);
+  }
+
+  /** Records whether {@code node} was much slower than the others in a finished write. */
+  public void recordWriteSpeed(StorageNode node, boolean isSlow) {
+    if (node.slowWrites.recordWrite(isSlow, table.nanoTime())) {
+      LOG.info(
+          "Shard {}: node {} stores puts much later than its peers; new extents prefer other"
+              + " nodes.",
+          table.getEnvironment().shard(),
+          node.member.name());
+      invalidateSummaries();
+    }
   }
 
   public @Nullable Layout selectStripeLayout(int provider) {

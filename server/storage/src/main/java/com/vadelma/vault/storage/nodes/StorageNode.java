@@ -17,6 +17,9 @@ public final class StorageNode {
   /** Longer than a listing takes, so that the order of their replies decides no layout. */
   private static final long VERIFICATION_NANOS = MILLISECONDS.toNanos(300);
 
+  /** The gets that a late node may have unanswered. Their replies show when it has recovered. */
+  private static final int MAX_GETS_WHILE_LATE = 4;
+
   private static final long RECENT_LOSS_NANOS = MILLISECONDS.toNanos(3000);
 
   StorageMember member;
@@ -56,12 +59,15 @@ public final class StorageNode {
   long putSilentSinceNanos;
 
   final PeakLatency bulkLatency = new PeakLatency();
+  final SlowWriteHistory slowWrites = new SlowWriteHistory();
 
   private long lastGetNumber;
 
   // By traffic class, the highest numbers of a get that became late, and of one that has ended.
   private final long[] lateGetNumbers = new long[TrafficClass.values().length];
   private final long[] endedGetNumbers = new long[TrafficClass.values().length];
+
+  private final int[] unansweredGetCounts = new int[TrafficClass.values().length];
 
   private int extentCount;
   private boolean losesPieces;
@@ -206,8 +212,15 @@ public final class StorageNode {
     return !isReachable || lateGetNumbers[index] > endedGetNumbers[index];
   }
 
-  /** Returns the number of a get that is about to be sent. */
-  public long assignGetNumber() {
+  /** Returns whether the node is late, and a further get would only lengthen its queue. */
+  public boolean isBacklogged(TrafficClass trafficClass) {
+    return isLate(trafficClass)
+        && unansweredGetCounts[trafficClass.ordinal()] >= MAX_GETS_WHILE_LATE;
+  }
+
+  /** Returns the number of a get that is about to be sent, for {@link #recordEndedGet}. */
+  public long assignGetNumber(TrafficClass trafficClass) {
+    unansweredGetCounts[trafficClass.ordinal()]++;
     return ++lastGetNumber;
   }
 
@@ -218,6 +231,7 @@ public final class StorageNode {
 
   public void recordEndedGet(TrafficClass trafficClass, long number) {
     int index = trafficClass.ordinal();
+    unansweredGetCounts[index]--;
     endedGetNumbers[index] = Math.max(endedGetNumbers[index], number);
   }
 

@@ -71,7 +71,7 @@ final class OmittedPayloads implements StorageTransport, JobRunner {
       Layout layout = output.array().layout();
       long[] incarnations = new long[layout.nodeIds().size()];
       Arrays.fill(incarnations, INCARNATION);
-      receipts.add(new WriteReceipt(specification.provider(), layout, incarnations));
+      receipts.add(new WriteReceipt(specification.provider(), layout, incarnations, 0));
       durationNanos += JOB_NANOS_PER_SLOT * output.array().slotCount();
     }
     scheduler.schedule(durationNanos, () -> onComplete.accept(receipts));

@@ -1,0 +1,40 @@
+package com.vadelma.vault.storage.nodes;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Decides for how long new extents avoid a node that stores its puts much later than its peers.
+ * Jobs finish in order, so one such node would set the rate of the whole shard. An avoided node
+ * gets no puts that could show its recovery, so it is tried again after an exponential backoff.
+ */
+final class SlowWriteHistory {
+  /** Longer than a pause, which makes all writes of that moment slow. */
+  private static final long MIN_SLOW_NANOS = SECONDS.toNanos(1);
+
+  private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(15);
+  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(240);
+
+  private boolean wasLastWriteSlow;
+  private long slowSinceNanos;
+  private long backoffNanos;
+  private long backoffStartNanos;
+
+  /** Returns whether the write has started a backoff. */
+  boolean recordWrite(boolean isSlow, long nowNanos) {
+    if (!wasLastWriteSlow) {
+      slowSinceNanos = nowNanos;
+    }
+    wasLastWriteSlow = isSlow;
+    if (!isSlow || nowNanos - slowSinceNanos < MIN_SLOW_NANOS || isAvoided(nowNanos)) {
+      return false;
+    }
+    boolean isRecurrence = nowNanos - backoffStartNanos < 2 * backoffNanos;
+    backoffNanos = isRecurrence ? Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS) : MIN_BACKOFF_NANOS;
+    backoffStartNanos = nowNanos;
+    return true;
+  }
+
+  boolean isAvoided(long nowNanos) {
+    return backoffNanos > 0 && nowNanos - backoffStartNanos < backoffNanos;
+  }
+}
