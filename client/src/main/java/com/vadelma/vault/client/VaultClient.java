@@ -1,6 +1,5 @@
 package com.vadelma.vault.client;
 
-import java.util.function.ToIntFunction;
 import com.vadelma.vault.network.IndexKeysHeader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -249,8 +249,9 @@ public final class VaultClient implements AutoCloseable {
   }
 
   /**
-   * Returns a function from an id to its present shard, so that bulk work can keep a queue for each.
-   * The function gives -1 if the credential gets no routing key, and does not follow later splits.
+   * Returns a function from an id to its present shard, so that bulk work can keep a queue for
+   * each. The function gives -1 if the credential gets no routing key, and does not follow later
+   * splits.
    */
   public ToIntFunction<String> fetchShardFunction() {
     Router snapshot = new Router(transport.gateways, 1);

@@ -143,6 +143,9 @@ final class WorkerFixture implements JobTransport {
     /** The time that each reply to the leader waits in the host's link. */
     long replyDelayNanos;
 
+    /** The time that each task waits for the job thread. */
+    long jobTaskDelayNanos;
+
     boolean reachesProviders = true;
     int putCount;
     int getCount;
@@ -159,7 +162,7 @@ final class WorkerFixture implements JobTransport {
           new JobService(
               this,
               new JobThreads(
-                  List.of(new JobThread(this, this)),
+                  List.of(new JobThread(new JobThreadScheduler(), this)),
                   members,
                   new SecureRandom(),
                   StorageMetrics.NONE),
@@ -167,6 +170,23 @@ final class WorkerFixture implements JobTransport {
               members,
               new HostLoad(nanoTime()),
               Long.MAX_VALUE);
+    }
+
+    private final class JobThreadScheduler implements Scheduler {
+      @Override
+      public long nanoTime() {
+        return Host.this.nanoTime();
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        schedule(0, task);
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        Host.this.schedule(delayNanos + jobTaskDelayNanos, task);
+      }
     }
 
     void killProcess() {

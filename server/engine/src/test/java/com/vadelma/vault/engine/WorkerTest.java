@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs in other processes, in virtual time. */
 class WorkerTest {
@@ -184,10 +185,13 @@ class WorkerTest {
     checkNoRequestFailed();
   }
 
-  @Test
-  void workerWithSlowPollsGetsFewerJobs() {
+  @ParameterizedTest(name = "its job thread is slow, and not its link: {0}")
+  @ValueSource(booleans = {false, true})
+  void slowWorkerGetsFewerJobs(boolean isThreadSlow) {
     loadShard(PadFormat.SEED, "w0", "w1");
-    hosts.getHost("w0").replyDelayNanos = Duration.ofMillis(60).toNanos();
+    long delayNanos = Duration.ofMillis(60).toNanos();
+    hosts.getHost("w0").replyDelayNanos = isThreadSlow ? 0 : delayNanos;
+    hosts.getHost("w0").jobTaskDelayNanos = isThreadSlow ? delayNanos : 0;
     runLoad(Duration.ofSeconds(2));
     long slowCount = countFinishedJobs("w0");
     long fastCount = countFinishedJobs("w1");
@@ -267,6 +271,19 @@ class WorkerTest {
 
     assertThat(countFinishedJobs("g1")).isPositive();
     assertThat(countFinishedJobs("g2")).isPositive();
+    checkNoRequestFailed();
+  }
+
+  @Test
+  void gatewayHelpsWhileAllWorkersHaveABacklog() {
+    loadShard(PadFormat.SEED, "w0");
+    hosts.addHost("g1", hosts.gateways);
+    hosts.getHost("w0").jobTaskDelayNanos = Duration.ofMillis(60).toNanos();
+
+    runLoad(Duration.ofSeconds(4));
+
+    assertThat(countFinishedJobs("g1")).isPositive();
+    assertThat(fixture.getCount(Counter.ABANDONED_JOBS)).isZero();
     checkNoRequestFailed();
   }
 

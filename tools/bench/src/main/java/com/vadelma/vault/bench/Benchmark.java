@@ -1,6 +1,5 @@
 package com.vadelma.vault.bench;
 
-import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.bench.BenchReport.BulkReport;
 import com.vadelma.vault.bench.CheckedOperations.Arrival;
 import com.vadelma.vault.bench.CheckedOperations.FetchResult;
@@ -9,6 +8,7 @@ import com.vadelma.vault.bench.FreshnessChecker.WriteState;
 import com.vadelma.vault.bench.Measurement.Second;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.VaultException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;

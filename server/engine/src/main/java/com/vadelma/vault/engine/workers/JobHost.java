@@ -66,9 +66,12 @@ final class JobHost {
   /**
    * Returns a value that grows with the time until a new job of {@code slotCount} would end. Polls
    * queue behind a host's transfers, so their round trip shows a slow machine or a saturated link.
+   * They do not wait for the job threads, whose delay the host reports.
    */
   double estimateCost(long slotCount) {
-    return (countPendingSlots() + slotCount) * (BASE_POLL_SECONDS + meanPollSeconds);
+    double threadDelaySeconds = report == null ? 0 : (double) report.threadDelayNanos() / 1e9;
+    return (countPendingSlots() + slotCount)
+        * (BASE_POLL_SECONDS + meanPollSeconds + threadDelaySeconds);
   }
 
   double getMeanPollSeconds() {

@@ -211,6 +211,7 @@ public final class JobService {
             .mapToLong(job -> job.start.specification().countOutputSlots())
             .sum(),
         load.getSlotsPerSecond(scheduler.nanoTime()),
+        threads.measureDelayNanos(),
         progress);
   }
 

@@ -27,7 +27,10 @@ public final class JobThreads {
   public record JobThread(Scheduler scheduler, StorageTransport transport) {}
 
   private record ThreadState(
-      JobThread thread, WorkerThread shared, AtomicReference<Keyring> hostedKeyring) {}
+      JobThread thread,
+      WorkerThread shared,
+      AtomicReference<Keyring> hostedKeyring,
+      QueueDelay delay) {}
 
   private final List<ThreadState> states;
   private final Supplier<Membership> membership;
@@ -44,7 +47,13 @@ public final class JobThreads {
       StorageMetrics metrics) {
     states =
         threads.stream()
-            .map(thread -> new ThreadState(thread, new WorkerThread(), new AtomicReference<>()))
+            .map(
+                thread ->
+                    new ThreadState(
+                        thread,
+                        new WorkerThread(),
+                        new AtomicReference<>(),
+                        new QueueDelay(thread.scheduler)))
             .toList();
     this.membership = membership;
     this.random = random;
@@ -68,6 +77,11 @@ public final class JobThreads {
       hostedRunners.pollFirstEntry();
     }
     return runner;
+  }
+
+  /** Returns the mean wait of a task for its thread. Call it on the {@link JobService}'s thread. */
+  long measureDelayNanos() {
+    return states.stream().mapToLong(state -> state.delay.measureNanos()).sum() / states.size();
   }
 
   /** Takes effect on each thread after its queued tasks, and drops the derived keys. */

@@ -56,6 +56,7 @@ sealed interface Message {
    * @param jobCount of all runners
    * @param otherSlotCount the output slots of other runners' jobs
    * @param slotsPerSecond see {@link HostLoad}
+   * @param threadDelayNanos how long a task waits for one of the job threads
    * @param progress for each job of the poll
    */
   record Report(
@@ -64,6 +65,7 @@ sealed interface Message {
       int jobCount,
       long otherSlotCount,
       double slotsPerSecond,
+      long threadDelayNanos,
       List<Progress> progress)
       implements Message {}
 

@@ -78,7 +78,8 @@ final class MessageCodec {
         writeConfiguration(output, report.configuration())
             .writeInt(report.jobCount())
             .writeLong(report.otherSlotCount())
-            .writeDouble(report.slotsPerSecond());
+            .writeDouble(report.slotsPerSecond())
+            .writeLong(report.threadDelayNanos());
         writeList(
             output,
             report.progress(),
@@ -120,6 +121,7 @@ final class MessageCodec {
               input.readInt(),
               input.readLong(),
               input.readDouble(),
+              input.readLong(),
               readList(input, () -> new Message.Progress(input.readLong(), input.readBoolean())));
       default -> throw new IllegalArgumentException("message type " + type + " is unknown");
     };

@@ -19,14 +19,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends each of one shard's jobs to the worker with the lowest estimated cost. Without an available
- * worker it uses a gateway with much less load than this one, or else this process.
+ * Sends each of one shard's jobs to the worker with the lowest estimated cost, or to a gateway if
+ * all workers have a backlog. Without an available worker it uses a gateway with much less load
+ * than this one, or else this process.
  *
  * <p>It <em>abandons</em> the jobs of a host that fails, stops answering polls or falls behind
  * their rate. The scheduler then runs them again under new names. Timeouts count ticks, so that a
@@ -54,6 +56,11 @@ public final class RemoteJobRunner implements JobRunner {
 
   /** Keeps the jobs of equally loaded gateways local, which saves sending their specifications. */
   private static final double MAX_GATEWAY_LOAD_RATIO = 0.6;
+
+  // Jobs delay a gateway's requests. So beside workers it counts as having a backlog of these
+  // slots, and of its load during this time.
+  private static final long GATEWAY_BACKLOG_SLOTS = 16_000;
+  private static final double GATEWAY_BACKLOG_SECONDS = 0.25;
 
   /** Below the largest message between gateways. */
   private static final int MAX_REQUEST_BYTES = 16 << 20;
@@ -138,20 +145,32 @@ public final class RemoteJobRunner implements JobRunner {
   private Optional<JobHost> selectHost(Message.Start start) {
     Configuration configuration = start.configuration();
     long slotCount = start.specification().countOutputSlots();
+    Comparator<JobHost> order = createOrder(host -> host.estimateCost(slotCount));
+    Optional<JobHost> worker =
+        streamAvailableHosts(transport.listWorkers(), configuration).min(order);
+    Stream<JobHost> gateways = streamAvailableHosts(transport.listGateways(), configuration);
+    if (worker.isPresent()) {
+      double workerCost = worker.get().estimateCost(slotCount);
+      return gateways
+          .filter(host -> estimateGatewayCost(host, slotCount) < workerCost)
+          .min(createOrder(host -> estimateGatewayCost(host, slotCount)))
+          .or(() -> worker);
+    }
     double maxSlotsPerSecond =
         MAX_GATEWAY_LOAD_RATIO * environment.load().getSlotsPerSecond(scheduler.nanoTime());
-    Comparator<JobHost> order =
-        Comparator.<JobHost>comparingDouble(host -> host.estimateCost(slotCount))
-            .thenComparingLong(host -> host.lastSequence);
-    return streamAvailableHosts(transport.listWorkers(), configuration)
-        .min(order)
-        .or(
-            () ->
-                streamAvailableHosts(transport.listGateways(), configuration)
-                    .filter(host -> host.getSlotsPerSecond() < maxSlotsPerSecond)
-                    .min(
-                        Comparator.comparingDouble(JobHost::getSlotsPerSecond)
-                            .thenComparing(order)));
+    return gateways
+        .filter(host -> host.getSlotsPerSecond() < maxSlotsPerSecond)
+        .min(Comparator.comparingDouble(JobHost::getSlotsPerSecond).thenComparing(order));
+  }
+
+  /** Hosts of equal cost take turns. */
+  private static Comparator<JobHost> createOrder(ToDoubleFunction<JobHost> cost) {
+    return Comparator.comparingDouble(cost).thenComparingLong(host -> host.lastSequence);
+  }
+
+  private static double estimateGatewayCost(JobHost gateway, long slotCount) {
+    long loadSlotCount = (long) (GATEWAY_BACKLOG_SECONDS * gateway.getSlotsPerSecond());
+    return gateway.estimateCost(slotCount + GATEWAY_BACKLOG_SLOTS + loadSlotCount);
   }
 
   private Stream<JobHost> streamAvailableHosts(List<String> names, Configuration configuration) {
@@ -247,12 +266,8 @@ public final class RemoteJobRunner implements JobRunner {
   }
 
   private void runTick() {
-    List<String> workers = transport.listWorkers();
-    boolean hasWorker = streamAvailableHosts(workers, getConfiguration()).findAny().isPresent();
     List<String> candidates =
-        hasWorker
-            ? workers
-            : Stream.concat(workers.stream(), transport.listGateways().stream()).toList();
+        Stream.concat(transport.listWorkers().stream(), transport.listGateways().stream()).toList();
     hosts.values().removeIf(host -> isUnused(host) && !candidates.contains(host.name));
     candidates.forEach(
         name -> hosts.computeIfAbsent(name, _ -> new JobHost(name, scheduler.nanoTime())));
