@@ -282,6 +282,17 @@ class VaultClientTest {
         "Patient/Mäki +8");
   }
 
+  @Test
+  void shardFunctionNeedsTheRoutingKey() throws Exception {
+    openClient(ClientConfig::disableRetries, gateway);
+    gateway.routing = "{\"leaders\": [null, null, null]}";
+    assertThat(client.fetchShardFunction().applyAsInt("Patient/Mäki +8")).isEqualTo(-1);
+
+    gateway.routing =
+        "{\"leaders\": [null, null, null], \"routing_key\": \"" + "07".repeat(32) + "\"}";
+    assertThat(client.fetchShardFunction().applyAsInt("Patient/Mäki +8")).isEqualTo(2);
+  }
+
   private void assertRoutesToLeader(String routing, String id) throws Exception {
     try (var leader = new MockGateway(authority)) {
       openClientAndLearnLeader(leader, routing, id);
