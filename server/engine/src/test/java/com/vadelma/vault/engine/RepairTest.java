@@ -171,6 +171,18 @@ class RepairTest {
   }
 
   @Test
+  void idleShardRepairsOneNodeThreeTimesInAMinuteAndAgainAfterARequest() {
+    loadShard(6);
+    wipeNodeRepeatedly(getNode(1, 0), 60);
+    assertThat(repairCount).isEqualTo(3);
+
+    fixture.submit(ShardFixture.createFetch(0));
+    advanceTime(Duration.ofSeconds(8));
+
+    assertThat(repairCount).isEqualTo(4);
+  }
+
+  @Test
   void withoutASpareItsRepairsBackOff() {
     loadShard(6);
     wipeNodeRepeatedly(getNode(1, 0), 600);

@@ -131,6 +131,7 @@ public final class RefreshScheduler {
     repairs.scanExtents();
     if (isInUse.getAsBoolean()) {
       remainingReleaseCount = UNSET;
+      repairs.resetIdleBackoff();
     }
     if (directory.getPublicBlockCount() != publicBlockCount) {
       publicBlockCount = directory.getPublicBlockCount();

@@ -51,9 +51,12 @@ public final class RepairSelector {
 
     int repairCount;
 
+    /** The repairs since the last request. Each multiplies the next one's delay by four. */
+    int idleRepairCount;
+
     long getBackoffNanos() {
-      int doublings = Math.min(repairCount - MAX_PROMPT_REPAIRS, MAX_BACKOFF_DOUBLINGS);
-      return doublings < 0 ? 0 : MIN_BACKOFF_NANOS << doublings;
+      int doublings = Math.max(repairCount - MAX_PROMPT_REPAIRS, 2 * (idleRepairCount - 1));
+      return doublings < 0 ? 0 : MIN_BACKOFF_NANOS << Math.min(doublings, MAX_BACKOFF_DOUBLINGS);
     }
   }
 
@@ -92,6 +95,11 @@ public final class RepairSelector {
     table.getNodes().forEach(this::updateTimer);
   }
 
+  /** Call it while clients use the shard, whose jobs then write more than repairs do. */
+  public void resetIdleBackoff() {
+    defectsByNodeId.values().forEach(defects -> defects.idleRepairCount = 0);
+  }
+
   private void scanLayout(long counter, Layout layout) {
     if (host.isSuperseded(counter)) {
       return;
@@ -122,6 +130,7 @@ public final class RepairSelector {
       defects.sinceNanos = nowNanos;
     } else if (!isDefective
         && nowNanos - defects.sinceNanos > RESET_NANOS + defects.getBackoffNanos()) {
+      defects.idleRepairCount = 0;
       setRepairCount(node, 0);
     }
   }
@@ -150,6 +159,7 @@ public final class RepairSelector {
           && isRepairable(node)) {
         dueCounters.addAll(defects.counters);
         defects.sinceNanos = nowNanos;
+        defects.idleRepairCount++;
         setRepairCount(node, defects.repairCount + 1);
       }
     }
