@@ -111,7 +111,8 @@ public final class RefreshScheduler {
     } else if (repairBytes >= 0 && isInUse.getAsBoolean()) {
       urgentBytes = repairBytes;
     } else {
-      urgentBytes = countArrayBytes(_ -> true);
+      // An array that is only kept for its damaged slots is not rewritten.
+      urgentBytes = countArrayBytes(counter -> !directory.getDamage().isSuperseded(counter));
     }
   }
 
