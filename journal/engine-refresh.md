@@ -45,8 +45,19 @@ The slow machines have 80 MB/s per job and 150 for all jobs. Each row adds to th
 
 The model's first row is far above the 30 minutes that the cluster suggested. That figure extrapolated the first six minutes, with smaller pad arrays and more steps.
 
-- The added rate follows the bytes that the repair replaces. So a repair of a few arrays runs as before, and so does any repair of a small shard.
-- A whole refresh gets that rate only while the shard has no requests. It is not urgent, and would start on all shards together.
+At first the added rate followed only the arrays that a repair replaces, so that a small repair would cost as little as before. That was wrong. At full size, repairs of one or two arrays had not ended after 20 minutes,
+and the next repair waits for them. Their level 0 passes are hundreds of jobs, and each waited for all earlier jobs. The model shows it for a 400th of the arrays, with 60 MB/s per job:
+
+| A small repair | Half of the peak load | Peak load |
+| --- | --- | --- |
+| The rate follows the replaced arrays | 5,311 | 2,600 |
+| Small jobs may always have 35 MB unfinished | 720 | 416 |
+| **The rate also covers nine passes, about 28 MB/s** | 127 | 246 |
+| Both changes | 125 | 244 |
+
+That also lowers the first table's last row to 353, 300, 495 and 1,451. With 60 MB/s per job, a whole repair took 559 s at half of the peak load before this change.
+
+- A whole refresh of a shard in use counts a quarter of its bytes, since it starts on all shards together.
 - A new leader does not know why an inherited refresh began, and treats it as urgent.
 - A level 0 pass starts only after all earlier jobs of the refresh have finished. Otherwise it would not release their inputs, and an idle shard would keep them beyond the erasure deadline.
 

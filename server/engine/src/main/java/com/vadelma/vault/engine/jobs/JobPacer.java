@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.directory.blocks.Addresses;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.engine.core.LeaderContext;
 import com.vadelma.vault.engine.jobs.JobAttempt.State;
 import java.util.function.LongSupplier;
@@ -22,8 +23,11 @@ final class JobPacer {
   /** Lets the jobs of an idle shard, and those of a refresh, end. */
   private static final double MIN_BYTES_PER_SECOND = 32 << 20;
 
-  /** The time in which an urgent refresh would write its arrays, without its level 0 passes. */
+  /** The time in which a refresh should write its urgent bytes and its level 0 passes. */
   private static final double URGENT_REFRESH_SECONDS = 300;
+
+  /** Nine passes, each of about three slots for each step of the eviction period. */
+  private static final long PASS_BYTES_PER_PERIOD_STEP = 9L * 3 * StoredArray.SHARE_BYTES;
 
   /** A refresh may delay scheduled jobs by this part of their lag, and by at most this time. */
   private static final double REFRESH_LAG_FRACTION = 0.25;
@@ -91,9 +95,11 @@ final class JobPacer {
     }
   }
 
-  /** Returns what an urgent refresh adds to the rate. */
+  /** Returns what a refresh adds to the rate. The passes are most of a small repair. */
   double getRefreshBytesPerSecond() {
-    return urgentRefreshBytes.getAsLong() / URGENT_REFRESH_SECONDS;
+    long urgentBytes = urgentRefreshBytes.getAsLong();
+    long passBytes = PASS_BYTES_PER_PERIOD_STEP * context.directory.getEvictionPeriod();
+    return urgentBytes == 0 ? 0 : (urgentBytes + passBytes) / URGENT_REFRESH_SECONDS;
   }
 
   /** Returns for how long the jobs of a refresh may delay the scheduled ones. */

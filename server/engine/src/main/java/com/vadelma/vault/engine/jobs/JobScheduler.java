@@ -57,7 +57,7 @@ public final class JobScheduler {
     /** Returns whether a client has sent a request in the last seconds, even a refused one. */
     boolean hasRecentRequests();
 
-    /** Returns the bytes of the present refresh if it should end within minutes, and else 0. */
+    /** Returns the bytes of arrays that the present refresh should replace within minutes, or 0. */
     long getUrgentRefreshBytes();
   }
 

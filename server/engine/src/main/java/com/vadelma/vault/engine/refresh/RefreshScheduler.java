@@ -47,6 +47,9 @@ public final class RefreshScheduler {
 
   private static final long UNSET = -1;
 
+  /** A whole refresh starts on all shards together, so it is slower. But repairs wait for it. */
+  private static final int BUSY_REFRESH_DIVISOR = 4;
+
   private final LeaderContext context;
   private final ShardDirectory directory;
   private final Proposer proposer;
@@ -65,8 +68,8 @@ public final class RefreshScheduler {
    */
   private long remainingReleaseCount = UNSET;
 
-  /** The bytes that the present refresh repairs, or -1 if an earlier leader has started it. */
-  private long repairBytes = -1;
+  /** The urgent bytes while the shard is in use, or -1 if an earlier leader started the refresh. */
+  private long busyUrgentBytes = -1;
 
   private long urgentBytes;
 
@@ -98,8 +101,8 @@ public final class RefreshScheduler {
   }
 
   /**
-   * Returns the bytes of the present refresh if it should end within minutes, and else 0. That
-   * holds for a repair, and for any refresh of a shard without requests.
+   * Returns the bytes of arrays that the present refresh should replace within minutes. That is all
+   * of a repair, and all of any refresh of a shard without requests. It is 0 without a refresh.
    */
   public long getUrgentBytes() {
     return urgentBytes;
@@ -108,8 +111,9 @@ public final class RefreshScheduler {
   private void updateUrgentBytes() {
     if (!directory.isRefreshing()) {
       urgentBytes = 0;
-    } else if (repairBytes >= 0 && isInUse.getAsBoolean()) {
-      urgentBytes = repairBytes;
+    } else if (busyUrgentBytes >= 0 && isInUse.getAsBoolean()) {
+      // A repair of only log extents replaces no array, but needs its level 0 passes.
+      urgentBytes = Math.max(1, busyUrgentBytes);
     } else {
       // An array that is only kept for its damaged slots is not rewritten.
       urgentBytes = countArrayBytes(counter -> !directory.getDamage().isSuperseded(counter));
@@ -212,7 +216,7 @@ public final class RefreshScheduler {
   private void proposeRefresh(String cause) {
     LOG.info("shard {}: rewriting all extents because of {}", context.shard, cause);
     context.metrics.addCount(Counter.REFRESHES, 1);
-    repairBytes = 0;
+    busyUrgentBytes = countArrayBytes(_ -> true) / BUSY_REFRESH_DIVISOR;
     refreshedKeyGeneration = context.getKeyring().getCurrentGeneration();
     proposeStart(
         new Command.StartRefresh(),
@@ -229,7 +233,7 @@ public final class RefreshScheduler {
           context.shard,
           counters.length);
       context.metrics.addCount(Counter.EXTENTS_REPAIRED, counters.length);
-      repairBytes = countArrayBytes(counter -> Arrays.binarySearch(counters, counter) >= 0);
+      busyUrgentBytes = countArrayBytes(counter -> Arrays.binarySearch(counters, counter) >= 0);
       proposeStart(new Command.StartRepair(counters), () -> {});
     }
   }

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The schedule of a repair of all arrays of a full shard, with modelled jobs in virtual time. */
+/** The schedule of a repair of a full shard, with modelled jobs in virtual time. */
 class FullShardRepairTest {
   private static final int BLOCK_COUNT = 9_700_000;
   private static final Duration ROUND_DELAY = Duration.ofMillis(40);
@@ -23,6 +23,7 @@ class FullShardRepairTest {
       new JobFixture(
           PadFormat.FULL, BLOCK_COUNT, ShardSettings.DEFAULT_DUMMY_RATIO, ModelledJobRunner::new);
   private final ModelledJobRunner runner = (ModelledJobRunner) fixture.runner;
+  private int repairedCounterStride = 1;
   private int delayedRoundCount;
 
   @Test
@@ -48,6 +49,14 @@ class FullShardRepairTest {
     assertThat(delayedRoundCount).isZero();
   }
 
+  /** Its level 0 passes are hundreds of small jobs, and the next repair waits for them. */
+  @Test
+  void repairOfAFewArraysEndsWithinFiveMinutesAndDelaysNoRound() {
+    repairedCounterStride = 400;
+    assertThat(runRepair(PEAK_STEPS / 2, 60e6, 800e6)).isLessThan(Duration.ofMinutes(5));
+    assertThat(delayedRoundCount).isZero();
+  }
+
   private Duration runRepair(int stepCount, double jobBytesPerSecond, double totalBytesPerSecond) {
     runner.maxJobBytesPerSecond = jobBytesPerSecond;
     runner.maxTotalBytesPerSecond = totalBytesPerSecond;
@@ -57,6 +66,7 @@ class FullShardRepairTest {
     }
     List<StoredArray> arrays = new ArrayList<>();
     fixture.directory.forEachArray(arrays::add);
+    arrays.removeIf(array -> array.name().counter() % repairedCounterStride != 0);
     fixture.urgentRefreshBytes = arrays.stream().mapToLong(ModelledJobRunner::countBytes).sum();
     long startNanos = fixture.scheduler.nanoTime();
     fixture.commitCommand(
