@@ -81,6 +81,11 @@ A leader that has been warm in its term now keeps the shard (`SuccessorTest`), a
 
 One transfer followed an urgent move to a member without the copy, which handed back after 1.4 s, when the old leader was no longer slower. That stays, since it saved a whole refill.
 
+A later full-size run with the fix had 3 transfers in four minutes at 210,000/s, each with a cause. Its logs show two limits of the comparison, which remain:
+
+- An urgent move does not wait for a warm target. One more such move went to a cold member, and came back after 1.6 s.
+- A gateway with half of its cores stolen kept its shard for minutes at a time. It was slower than a member only now and then, and took the shard back after each hold-down. An idle standby was no member of that shard, and a replica moves only if all members are slow.
+
 ## Not measured
 
 The required times at 70% of the sustained rate, the delay of a planned transfer, and the gain on separate machines.
