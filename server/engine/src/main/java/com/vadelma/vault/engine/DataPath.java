@@ -108,7 +108,7 @@ final class DataPath implements DirectoryListener, JobScheduler.Host {
     if (clock.isInUse() || !hasPreparedLog) {
       hasPreparedLog |= log.prepareExtents();
     }
-    lostArrays.markLostArrays();
+    lostArrays.markLostArrays(clock.isInUse());
     log.proposeBatches();
     jobs.pollJobs();
     clock.poll();

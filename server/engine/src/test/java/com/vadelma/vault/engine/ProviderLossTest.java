@@ -14,6 +14,7 @@ import com.vadelma.vault.directory.extents.LogExtent;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.storage.memory.MemoryNode;
@@ -126,6 +127,10 @@ class ProviderLossTest {
     listNodes(1).forEach(node -> node.restart(false));
     // No round can meet the loss.
     listNodes(1).forEach(node -> node.setRejectedRequests(Request.GetSlots.class::isInstance));
+    checkMarksBeforeTheNextStore(unmarkedCounters);
+  }
+
+  private void checkMarksBeforeTheNextStore(Set<Long> unmarkedCounters) {
     fixture.proposalListener =
         command -> {
           if (command instanceof Command.SetDamage damage) {
@@ -136,6 +141,30 @@ class ProviderLossTest {
         };
 
     fixture.storeRecords(10, 1, 2);
+  }
+
+  @Test
+  void providerThatListsNothingCannotKeepAnIdleShardWriting() {
+    fixture.storeRecords(0, 10, 1);
+    fixture.scheduler.advanceTime(Duration.ofSeconds(12));
+    for (MemoryNode node : listNodes(1)) {
+      node.setResponseFilter(
+          (_, response) ->
+              response instanceof Response.Extents listing
+                  ? new Response.Extents(listing.state(), List.of())
+                  : response);
+      node.restart(true);
+    }
+    int arrayCount = getDamage().listBindableArrays().size() / 3;
+
+    fixture.scheduler.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(getDamage().countKeptExtents()).isBetween(0, 2 * arrayCount);
+    var unmarkedCounters = new HashSet<Long>();
+    getDamage().listBindableArrays().stream()
+        .filter(array -> array.provider() == 1)
+        .forEach(array -> unmarkedCounters.add(array.name().counter()));
+    checkMarksBeforeTheNextStore(unmarkedCounters);
   }
 
   /** Without their replacement, the lost pad arrays would take many of these records with them. */
