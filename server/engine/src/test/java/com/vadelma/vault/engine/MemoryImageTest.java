@@ -32,7 +32,7 @@ class MemoryImageTest {
     Map<Label, Item> secondItems = runStore(2, new byte[2]);
 
     for (Request.Put.Stream stream :
-        List.of(Request.Put.Stream.LOG, Request.Put.Stream.LOG_PADS, Request.Put.Stream.BACKUP)) {
+        List.of(Request.Put.Stream.LOG, Request.Put.Stream.LOW_LEVELS, Request.Put.Stream.BACKUP)) {
       var fractions = new ArrayList<Double>();
       firstItems.forEach(
           (label, item) -> {
@@ -67,9 +67,7 @@ class MemoryImageTest {
     var items = new HashMap<Label, Item>();
     fixture.providers.setRequestListener(
         (node, request) -> {
-          // Of the short-lived arrays, only those of the closing provider have the record.
-          if (request instanceof Request.Put put
-              && (node.provider() == 0 || put.stream() != Request.Put.Stream.LOG_PADS)) {
+          if (request instanceof Request.Put put) {
             int itemBytes = put.shares().length / put.labels().size();
             for (int index = 0; index < put.labels().size(); index++) {
               byte[] bytes =

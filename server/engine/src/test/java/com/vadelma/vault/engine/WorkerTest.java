@@ -107,7 +107,9 @@ class WorkerTest {
     fixture.providers.setRequestListener(
         (_, request) ->
             putCount[0] +=
-                request instanceof Request.Put put && put.stream() == Request.Put.Stream.LOG_PADS
+                request instanceof Request.Put put
+                        && put.stream().isBulk()
+                        && put.stream().isShortLived()
                     ? 1
                     : 0);
     hosts.getHost("w0").putCount = 0;

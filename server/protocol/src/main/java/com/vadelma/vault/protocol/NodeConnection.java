@@ -234,7 +234,9 @@ final class NodeConnection {
   private @Nullable String findIncompatibility(Request request) {
     String release = Objects.requireNonNull(nodeState).release();
     return switch (request) {
-      case Request.Put put when put.stream() == Request.Put.Stream.PADS ->
+      case Request.Put put
+          when put.stream() == Request.Put.Stream.PADS
+              || put.stream() == Request.Put.Stream.LOW_LEVELS ->
           findSlotIncompatibility(release);
       case Request.Put _, Request.Repair _, Request.RepairStripes _ ->
           isNodeOutdated() ? OUTDATED_NODE_REASON : null;

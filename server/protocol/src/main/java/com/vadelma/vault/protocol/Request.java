@@ -29,12 +29,14 @@ public sealed interface Request {
       DATA,
       /** Small batches of the write-ahead log. Clients wait for them; deleted after seconds. */
       LOG,
-      /** Bulk writes that are deleted after seconds, such as the write-ahead log's pads. */
+      /** Bulk writes of the write-ahead log's pads, which are deleted after seconds. */
       LOG_PADS,
       /** The directory backup. Deletes of records wait for its small batches. */
       BACKUP,
       /** Bulk writes of arrays of pads, which outlive the arrays of {@link #DATA} several times. */
-      PADS;
+      PADS,
+      /** Bulk writes of the arrays of levels 0 and 1, which are deleted before log pads. */
+      LOW_LEVELS;
 
       /** Returns whether no client waits for the puts. */
       public boolean isBulk() {
@@ -43,7 +45,7 @@ public sealed interface Request {
 
       /** Returns whether the shares are deleted within seconds under load. */
       public boolean isShortLived() {
-        return this == LOG || this == LOG_PADS;
+        return this == LOG || this == LOG_PADS || this == LOW_LEVELS;
       }
     }
 

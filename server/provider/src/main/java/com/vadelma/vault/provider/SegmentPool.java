@@ -292,10 +292,10 @@ final class SegmentPool implements Closeable {
             liveBytes / SMALL_NODE_LIVE_BYTES_PER_RESERVE_BYTE,
             (long) SMALL_NODE_RESERVE_SEGMENTS * settings.segmentBytes());
     long proportionalBytes = Math.max(smallNodeBytes, liveBytes / LIVE_BYTES_PER_RESERVE_BYTE);
-    // PADS takes its files from what DATA would write otherwise.
+    // PADS and LOW_LEVELS take their files from what DATA and LOG_PADS would write otherwise.
     long nextFileBytes =
         Arrays.stream(Stream.values())
-            .filter(stream -> stream != Stream.PADS)
+            .filter(stream -> stream != Stream.PADS && stream != Stream.LOW_LEVELS)
             .mapToLong(settings::getFileBytes)
             .sum();
     return Math.max(settings.reserveBytes(), proportionalBytes)

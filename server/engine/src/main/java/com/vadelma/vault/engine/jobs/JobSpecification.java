@@ -56,7 +56,7 @@ public record JobSpecification(
     var output =
         new Output(pads, padSeed, new int[0], NO_EVICTIONS, List.of(), Int2ObjectMaps.emptyMap());
     return new JobSpecification(
-        pads.provider(), List.of(), List.of(output), pads.valueBytes(), Lifetime.SHORT);
+        pads.provider(), List.of(), List.of(output), pads.valueBytes(), Lifetime.LOG);
   }
 
   public int countOutputSlots() {

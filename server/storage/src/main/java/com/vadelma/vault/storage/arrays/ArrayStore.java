@@ -49,6 +49,8 @@ public interface ArrayStore {
 
   /** When an array is deleted under load. Nodes keep each lifetime in files of its own. */
   enum Lifetime {
+    /** With a log extent. */
+    LOG,
     /** Within seconds. */
     SHORT,
     /** Within minutes. */

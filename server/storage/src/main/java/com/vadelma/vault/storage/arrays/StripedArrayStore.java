@@ -59,7 +59,8 @@ public final class StripedArrayStore implements ArrayStore {
     refreshConfiguration();
     Stream stream =
         switch (lifetime) {
-          case SHORT -> Stream.LOG_PADS;
+          case LOG -> Stream.LOG_PADS;
+          case SHORT -> Stream.LOW_LEVELS;
           case MEDIUM -> Stream.DATA;
           case LONG -> Stream.PADS;
         };
