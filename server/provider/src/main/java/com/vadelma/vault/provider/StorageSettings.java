@@ -39,13 +39,13 @@ public record StorageSettings(
 
   private static final int MIN_SEGMENT_BYTES = 256 << 10;
   private static final int MAX_SEGMENT_BYTES = 16 << 20;
-  private static final int SMALL_SEGMENTS_PER_SEGMENT = 4;
+  private static final int SMALL_SEGMENTS_PER_SEGMENT = 8;
 
   /**
    * Each stream keeps about two files partly dead or unwritten, so small files save space and
    * rewritten blocks; see journal/segment-reuse.md. The quota bounds their descriptors.
    */
-  private static final int SMALL_FILE_QUOTA = 1024;
+  private static final int SMALL_FILE_QUOTA = 2048;
 
   private static final int MIN_SEGMENTS_PER_CAPACITY = 64;
   private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
