@@ -152,8 +152,13 @@ final class Catalog {
    * @return the bytes that were read, or 0 if there is no such chunk or a read failed
    */
   long retryUnreadableShares() {
+    return retryShares(listSharesToRetry());
+  }
+
+  /** Like {@link #retryUnreadableShares}, for {@code locations}. */
+  long retryShares(List<ShareLocation> locations) {
     long readBytes = 0;
-    for (ShareLocation location : listSharesToRetry()) {
+    for (ShareLocation location : locations) {
       if (readShareAt(location) == null) {
         return 0;
       }
@@ -161,6 +166,15 @@ final class Catalog {
       readBytes += location.chunk().shareBytes;
     }
     return readBytes;
+  }
+
+  synchronized List<ShareLocation> listUnreadableShares(Label extent) {
+    StoredExtent stored = extents.get(extent);
+    return stored == null
+        ? List.of()
+        : stored.chunks.stream()
+            .flatMap(chunk -> unreadableShares.listShares(chunk).stream())
+            .toList();
   }
 
   private synchronized List<ShareLocation> listSharesToRetry() {

@@ -97,9 +97,7 @@ public final class StorageService implements Closeable {
       case Request.GetSlots get -> getHandler.handleGetSlots(get, reply);
       case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
       case Request.ListExtents list -> replyAfterAppends(reply, () -> listExtents(list.owner()));
-      case Request.ListLabels list ->
-          replyAfterAppends(
-              reply, () -> new Response.Labels(getState(), catalog.listLabels(list.extent())));
+      case Request.ListLabels list -> listLabels(list.extent(), reply);
       case Request.ListErasureTokens _ -> {
         // Replies after the pending appends, which sync the overwritten bytes of recycled files.
         List<Label> tokens = pool.listErasureTokens();
@@ -126,6 +124,26 @@ public final class StorageService implements Closeable {
     return failure == null
         ? new Response.Done(getState())
         : new Response.Rejected(getState(), failure);
+  }
+
+  /** A recovery asks only for listed shares, and the scrub may take minutes to retry these. */
+  private void listLabels(Label extent, Consumer<Reply> reply) {
+    Runnable sendListing =
+        () ->
+            replyAfterAppends(
+                reply, () -> new Response.Labels(getState(), catalog.listLabels(extent)));
+    List<ShareLocation> unreadableShares = catalog.listUnreadableShares(extent);
+    if (unreadableShares.isEmpty()) {
+      sendListing.run();
+      return;
+    }
+    environment
+        .maintenance()
+        .execute(
+            () -> {
+              var _ = catalog.retryShares(unreadableShares);
+              sendListing.run();
+            });
   }
 
   private void replyAfterAppends(Consumer<Reply> reply, Supplier<Reply> action) {

@@ -50,8 +50,13 @@ final class UnreadableShares {
       return List.of();
     }
     indexesByChunk.putLast(next.getKey(), next.getValue());
-    return next.getValue().stream()
-        .mapToObj(index -> new ShareLocation(next.getKey(), index))
-        .toList();
+    return listShares(next.getKey());
+  }
+
+  List<ShareLocation> listShares(Chunk chunk) {
+    BitSet indexes = indexesByChunk.get(chunk);
+    return indexes == null
+        ? List.of()
+        : indexes.stream().mapToObj(index -> new ShareLocation(chunk, index)).toList();
   }
 }

@@ -90,6 +90,19 @@ class DiskDamageTest {
   }
 
   @Test
+  void listingOfLabelsHasSharesAtOnceWhenTheirReadErrorsEnd() {
+    node.call(put);
+    node.disk.setReadFailure(true);
+    node.call(new Request.Get(put.labels()));
+    var listLabels = new Request.ListLabels(put.extent());
+    assertThat(((Response.Labels) node.call(listLabels)).labels()).isEmpty();
+
+    node.disk.setReadFailure(false);
+
+    assertThat(((Response.Labels) node.call(listLabels)).labels()).isEqualTo(put.labels());
+  }
+
+  @Test
   void fileWithABadSectorIsKeptUntilRepairHasReplacedItsShare() {
     var peer = new TestNode(TestNode.SETTINGS);
     node.peers.put("peer", peer);
