@@ -74,7 +74,17 @@ One run of a throwaway program over the 5,616 Synthea resources of the sample da
 | The 19 compartments, against a text search for each patient's id | 5,391 of 5,399. The other 8 are Devices, which R4's compartment omits. |
 | Token, date and reference parameters, as pairs of type and name, without the common ones | 1,225 supported. 99 are not: canonical URLs, `email`, `phone`, `telecom`, `deceased` and expressions with other functions. |
 
-HAPI's strict parser accepted the CapabilityStatement (113 KB), search pages and the outcomes, from gateways with a fake shard.
+One run on a local cluster of three shards and 15 nodes, on 8 cores of a busy machine, with the same data and a cache of 1 MiB:
+
+| | Result |
+| --- | --- |
+| US Core's mandatory searches, from its server CapabilityStatement at commit `ed8828f34` | 56 of 65 get 200. Most were run for their status only. |
+| For each of 19 patients: a search by record number, `$everything`, and laboratory results by date, against a script's own selection | No difference |
+| `$everything` for 249 and 1,274 resources | 0.07 s and 0.46 s |
+| `$purge` of each patient | 200 at the first request, in 0.2 to 0.4 s, and 1.1 s for 1,274 resources. Only the 8 Devices and the resources of no patient were left. |
+| 12 concurrent conditional writes at three gateways, for each of 10 identifiers | One 201 and eleven 200 each time, and one Patient |
+
+That run also showed that the purge of a mistyped id claimed to have deleted the Patient. The answer now says that none existed.
 
 ## Tests
 

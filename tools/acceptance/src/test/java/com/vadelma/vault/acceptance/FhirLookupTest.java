@@ -1,5 +1,6 @@
 package com.vadelma.vault.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import ca.uhn.fhir.parser.StrictErrorHandler;
 import ca.uhn.fhir.rest.client.api.IGenericClient;
 import ca.uhn.fhir.rest.client.interceptor.BearerTokenAuthInterceptor;
 import ca.uhn.fhir.rest.server.exceptions.ResourceVersionConflictException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -27,7 +29,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,8 +57,7 @@ class FhirLookupTest {
 
   @TempDir private Path directory;
 
-  /** The imported resources, by {@code Type/id}. */
-  private final Map<String, String> resources = new LinkedHashMap<>();
+  private final List<String> resources = new ArrayList<>();
 
   @Test
   void chartsAreFoundReadAndErasedWhileAGatewayIsKilled() throws Exception {
@@ -74,7 +74,7 @@ class FhirLookupTest {
             .setShardCount(2)
             .overrideSettings(new SettingsOverrides(Map.of("engine", "oblivious")));
     try (var cluster = TestCluster.start(options)) {
-      Path file = Files.write(directory.resolve("charts.ndjson"), resources.values());
+      Path file = Files.write(directory.resolve("charts.ndjson"), resources);
       cluster.runCli("import", "--id-prefix", "north/", file.toString()).assertSuccess();
       String token = issueToken(cluster);
       String leader = findLeader(cluster);
@@ -95,14 +95,20 @@ class FhirLookupTest {
           .hasMessageContaining(GROUP_ID);
       client.delete().resourceById("Group", "cohort").execute();
       invokeOperation(client, patientId, "$purge", OperationOutcome.class);
+      assertThat(
+              invokeOperation(client, patientId, "$purge", OperationOutcome.class)
+                  .getIssueFirstRep()
+                  .getDiagnostics())
+          .contains("did not exist");
       assertThat(findPatient(client, "hapi").getEntry()).isEmpty();
       assertThat(runNpmClient(cluster, baseUrl, token))
           .containsExactlyInAnyOrderElementsOf(npmChart);
       checkConditionalWrites(client);
 
-      assertThat(
-              cluster.runCli("export", "--id-prefix", "north/").assertSuccess().getText().lines())
-          .containsExactlyInAnyOrderElementsOf(keptChart.stream().map(resources::get).toList());
+      assertThat(cluster.runCli("export", "--envelopes").assertSuccess().getText().lines())
+          .map(line -> Json.fromBytes(line.getBytes(UTF_8), JsonNode.class).get("id").asText())
+          .containsExactlyInAnyOrderElementsOf(
+              keptChart.stream().map(id -> "north/" + id).toList());
     }
   }
 
@@ -131,8 +137,7 @@ class FhirLookupTest {
 
   private String addResource(String id, String members) {
     String[] parts = id.split("/", 2);
-    resources.put(
-        id,
+    resources.add(
         "{'resourceType':'%s','id':'%s',%s}"
             .formatted(parts[0], parts[1], members)
             .replace('\'', '"'));

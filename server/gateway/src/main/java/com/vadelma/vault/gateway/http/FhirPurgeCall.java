@@ -12,12 +12,12 @@ import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.http.PurgeClassifier.Kind;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.WriteEffect;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -176,7 +176,7 @@ final class FhirPurgeCall extends SearchCall {
       deleteRecord(
           record.id(),
           new Precondition(new long[] {record.version()}, null),
-          result -> {
+          (result, _) -> {
             deletedCount += result.problem() == null ? 1 : 0;
             if (result.problem() != null && result.problem() != Problem.PRECONDITION_FAILED) {
               deleteProblem = result.problem();
@@ -211,13 +211,15 @@ final class FhirPurgeCall extends SearchCall {
     deleteRecord(
         target.toResourceId().encodeRecordId(),
         Precondition.NONE,
-        result -> exchange.sendReply(result.problem() == null ? createSuccess() : result));
+        (result, wasAbsent) ->
+            exchange.sendReply(result.problem() == null ? createSuccess(wasAbsent) : result));
   }
 
-  private Reply createSuccess() {
+  /** Says if the Patient was absent, since a mistyped id also succeeds. */
+  private Reply createSuccess(boolean wasAbsent) {
     String diagnostics =
-        "The Patient is deleted, and this request deleted %d resources of its compartment."
-            .formatted(deletedCount);
+        "The Patient %s, and this request deleted %d resources of its compartment."
+            .formatted(wasAbsent ? "did not exist" : "is deleted", deletedCount);
     Set<String> referrerTypes = Objects.requireNonNull(classifier).getReferrerTypes();
     if (!referrerTypes.isEmpty()) {
       diagnostics +=
@@ -228,7 +230,9 @@ final class FhirPurgeCall extends SearchCall {
         200, FhirResource.MEDIA_TYPE, FhirOutcomes.encodeInformation(diagnostics));
   }
 
-  private void deleteRecord(byte[] id, Precondition precondition, Consumer<Reply> callback) {
+  /** {@code callback} also learns whether the record was absent before. */
+  private void deleteRecord(
+      byte[] id, Precondition precondition, BiConsumer<Reply, Boolean> callback) {
     CompletableFuture<Void> announcement = context.getEnvironment().auditLog().announceEvent();
     routeOperation(
         new Operation.Delete(context.getLocator().computeTag(id), precondition, null),
@@ -244,12 +248,13 @@ final class FhirPurgeCall extends SearchCall {
           var event =
               AuditEvent.createEvent(
                   Action.DELETE, getActor(), new String(id, UTF_8), 0, result.status());
-          if (outcome instanceof Outcome.Deleted deleted && deleted.effect() != null) {
-            event = event.withEffect(deleted.effect());
+          WriteEffect effect = outcome instanceof Outcome.Deleted deleted ? deleted.effect() : null;
+          if (effect != null) {
+            event = event.withEffect(effect);
           }
           context.getEnvironment().auditLog().appendEvent(event);
           announcement.complete(null);
-          callback.accept(result);
+          callback.accept(result, effect != null && effect.previousVersion() == 0);
         });
   }
 
