@@ -260,7 +260,7 @@ public final class ShardStorage {
         prober.requestWriteProbe(node, Request.Put.Stream.DATA);
       }
       if (node != null && receipt != null) {
-        health.recordWriteSpeed(node, (receipt.slowColumns() & 1 << column) != 0);
+        health.recordWriteSpeed(node, (receipt.slowColumns() & 1 << column) != 0, isComplete(receipt, column));
       }
     }
   }

@@ -51,7 +51,7 @@ class SlowNodeTest {
     assertThat(fixture.storage.selectCopyLayout(0).nodeIds()).doesNotContain(2, 5);
 
     delayNodes(_ -> false, 0);
-    writeArrays(17_000);
+    writeArrays(32_000);
     assertThat(selectNodeIds()).isEqualTo(USUAL_NODE_IDS);
   }
 
@@ -60,8 +60,19 @@ class SlowNodeTest {
     delayNodes(id -> id == 2, 100);
     writeArrays(2000);
 
-    // The backoffs are 15, 30 and 60 s.
-    assertThat(writeArrays(120_000)).isEqualTo(3);
+    // The backoffs are 30, 60 and 120 s.
+    assertThat(writeArrays(240_000)).isEqualTo(3);
+  }
+
+  @Test
+  void oneColumnThatWasTooSlowToCompleteSuffices() {
+    delayNodes(id -> id == 2, 900);
+    writeArrays(1);
+    // Its write probe succeeds.
+    delayNodes(_ -> false, 0);
+    fixture.advanceMillis(3000);
+
+    assertThat(selectNodeIds()).containsExactly(1, 7, 3, 4, 5, 6);
   }
 
   @Test

@@ -7,7 +7,11 @@ import com.vadelma.vault.common.Scheduler;
 /** Measures how long tasks wait for one thread, by sending it empty ones. Thread-safe. */
 final class QueueDelay {
   private static final long SAMPLE_PERIOD_NANOS = MILLISECONDS.toNanos(40);
-  private static final int SMOOTHING = 4;
+
+  // The mean falls over seconds. A slow host has no delay while it is idle, and would then get the
+  // next jobs of all shards at once.
+  private static final int RISING_SMOOTHING = 2;
+  private static final int FALLING_SMOOTHING = 64;
 
   private final Scheduler scheduler;
   private boolean isSampling;
@@ -35,6 +39,7 @@ final class QueueDelay {
 
   private synchronized void finishSample() {
     isSampling = false;
-    meanNanos += (scheduler.nanoTime() - sampleStartNanos - meanNanos) / SMOOTHING;
+    long excessNanos = scheduler.nanoTime() - sampleStartNanos - meanNanos;
+    meanNanos += excessNanos / (excessNanos > 0 ? RISING_SMOOTHING : FALLING_SMOOTHING);
   }
 }

@@ -46,8 +46,8 @@ public final class ProviderHealth {
   }
 
   /** Records whether {@code node} was much slower than the others in a finished write. */
-  public void recordWriteSpeed(StorageNode node, boolean isSlow) {
-    if (node.slowWrites.recordWrite(isSlow, table.nanoTime())) {
+  public void recordWriteSpeed(StorageNode node, boolean isSlow, boolean isComplete) {
+    if (node.slowWrites.recordWrite(isSlow, isComplete, table.nanoTime())) {
       LOG.info(
           "Shard {}: node {} stores puts much later than its peers; new extents prefer other"
               + " nodes.",

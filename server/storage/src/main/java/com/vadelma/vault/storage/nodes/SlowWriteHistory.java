@@ -11,21 +11,25 @@ final class SlowWriteHistory {
   /** Longer than a pause, which makes all writes of that moment slow. */
   private static final long MIN_SLOW_NANOS = SECONDS.toNanos(1);
 
-  private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(15);
-  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(240);
+  private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(30);
+  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(480);
 
   private boolean wasLastWriteSlow;
   private long slowSinceNanos;
   private long backoffNanos;
   private long backoffStartNanos;
 
-  /** Returns whether the write has started a backoff. */
-  boolean recordWrite(boolean isSlow, long nowNanos) {
+  /**
+   * Returns whether the write has started a backoff. One that the node was too slow to complete
+   * suffices, since a saturated node keeps up with the small writes between the large ones.
+   */
+  boolean recordWrite(boolean isSlow, boolean isComplete, long nowNanos) {
     if (!wasLastWriteSlow) {
       slowSinceNanos = nowNanos;
     }
     wasLastWriteSlow = isSlow;
-    if (!isSlow || nowNanos - slowSinceNanos < MIN_SLOW_NANOS || isAvoided(nowNanos)) {
+    boolean mayBePause = isComplete && nowNanos - slowSinceNanos < MIN_SLOW_NANOS;
+    if (!isSlow || mayBePause || isAvoided(nowNanos)) {
       return false;
     }
     boolean isRecurrence = nowNanos - backoffStartNanos < 2 * backoffNanos;
