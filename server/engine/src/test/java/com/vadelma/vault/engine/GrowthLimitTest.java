@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GrowthLimitTest {
-  private static final int NODE_COUNT = 6;
+  private static final int NODES_PER_PROVIDER = 6;
   private static final double STRIPE_EXPANSION = 1.5;
 
   /** With seeded pads the closing role, which provider 0 has, takes most of the space. */
@@ -39,14 +39,15 @@ class GrowthLimitTest {
   }
 
   private Outcome storeWithCapacity(int provider, double capacityBytes) {
-    listNodes(provider).forEach(node -> node.setCapacityBytes((long) (capacityBytes / NODE_COUNT)));
+    listNodes(provider)
+        .forEach(node -> node.setCapacityBytes((long) (capacityBytes / NODES_PER_PROVIDER)));
     fixture.scheduler.advanceTime(Duration.ofSeconds(3));
     return fixture.execute(ShardFixture.createStore(1000, new byte[1]));
   }
 
   private List<MemoryNode> listNodes(int provider) {
-    return IntStream.rangeClosed(1, NODE_COUNT)
-        .mapToObj(index -> fixture.providers.getNode(provider * NODE_COUNT + index))
+    return IntStream.rangeClosed(1, NODES_PER_PROVIDER)
+        .mapToObj(index -> fixture.providers.getNode(provider * NODES_PER_PROVIDER + index))
         .toList();
   }
 

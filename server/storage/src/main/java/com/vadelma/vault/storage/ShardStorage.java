@@ -27,6 +27,7 @@ import com.vadelma.vault.storage.repair.RepairSelector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -260,7 +261,8 @@ public final class ShardStorage {
         prober.requestWriteProbe(node, Request.Put.Stream.DATA);
       }
       if (node != null && receipt != null) {
-        health.recordWriteSpeed(node, (receipt.slowColumns() & 1 << column) != 0, isComplete(receipt, column));
+        health.recordWriteSpeed(
+            node, (receipt.slowColumns() & 1 << column) != 0, isComplete(receipt, column));
       }
     }
   }
@@ -316,6 +318,7 @@ public final class ShardStorage {
   /** Visits every extent, so that a drain never relies on an outdated count. */
   public List<NodeReport> listNodes() {
     inventory.countExtentsByNode();
+    IntUnaryOperator backupCounts = backup == null ? _ -> 0 : backup.countExtentsByNode();
     return table.getNodes().stream()
         .map(
             node ->
@@ -324,8 +327,7 @@ public final class ShardStorage {
                     node.isReachable() && node.isVerified(),
                     node.isLowOnSpace(),
                     node.rejectsWrites(),
-                    node.getExtentCount()
-                        + (backup == null ? 0 : backup.countExtentsOn(node.getId()))))
+                    node.getExtentCount() + backupCounts.applyAsInt(node.getId())))
         .toList();
   }
 

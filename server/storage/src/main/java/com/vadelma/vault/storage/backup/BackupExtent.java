@@ -233,8 +233,9 @@ final class BackupExtent {
     return selected != null && !selected.equals(layouts[provider]);
   }
 
-  boolean isStoredOn(int nodeId) {
-    return copies.stream().anyMatch(copy -> copy.nodeId == nodeId);
+  /** Returns the nodes of the copies, of which no node has two. */
+  IntStream streamNodeIds() {
+    return copies.stream().mapToInt(copy -> copy.nodeId);
   }
 
   /**

@@ -9,6 +9,7 @@ import com.vadelma.vault.storage.inventory.BackupInspector;
 import com.vadelma.vault.storage.nodes.NodeTable;
 import com.vadelma.vault.storage.nodes.ProviderHealth;
 import com.vadelma.vault.storage.nodes.StorageNode;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,10 +271,14 @@ public final class BackupWriter implements DirectoryBackup, BackupInspector {
     return fullBackups.countBacklog() + (isBlocked() ? 1 : 0);
   }
 
-  /** Returns how many backup extents need the node; those of earlier leaders count as one. */
-  public int countExtentsOn(int nodeId) {
-    return (fullBackups.getConfirmed() == null ? 1 : 0)
-        + (int) context.extents.values().stream().filter(e -> e.isStoredOn(nodeId)).count();
+  /** Returns by node id how many backup extents need it; those of earlier leaders count as one. */
+  public IntUnaryOperator countExtentsByNode() {
+    var counts = new Int2IntOpenHashMap();
+    counts.defaultReturnValue(fullBackups.getConfirmed() == null ? 1 : 0);
+    for (BackupExtent extent : context.extents.values()) {
+      extent.streamNodeIds().forEach(nodeId -> counts.addTo(nodeId, 1));
+    }
+    return counts::get;
   }
 
   @Override
