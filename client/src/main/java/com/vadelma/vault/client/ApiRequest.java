@@ -27,8 +27,10 @@ public record ApiRequest(
       "the response has the Vadelma-Request-Id of another request; check any proxy";
 
   private static final byte[] EMPTY_BODY = {};
+
+  /** Excludes a search and an operation, which no single shard answers. */
   private static final Pattern FHIR_RESOURCE_PATH =
-      Pattern.compile("/fhir(/[a-z0-9-]+)?/[A-Z][A-Za-z]*/[^/?]");
+      Pattern.compile("/fhir(/[a-z0-9-]+)?/[A-Z][A-Za-z]*/(?!_search|[^/?]+/(\\$|%24))[^/?]");
 
   /** Rejects text that would change the structure of the HTTP message. */
   public ApiRequest {
