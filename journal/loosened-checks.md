@@ -52,12 +52,6 @@ A reader also compared these changes of the oblivious engine's tests:
 | `TakeoverTest`, the end of the catch-up (5ad42de0) | Weaker; restored | It checked the order of jobs instead of a limit of 600 ms, since a second job, which the pacer starts later, ended at 635 ms. Another test has the 600 ms for a single job. |
 | `ReferenceComparisonTest.blocksSurviveGrowthAndShrinking` (881232d8) | Slightly looser; restored | Its workload grew by half, and its least count of misses now has too. |
 
-One check of the simulation changed with seed 115213:
-
-| Check | Verdict | Reason |
-| --- | --- | --- |
-| `DISK_USE_IS_BOUNDED`, returned slots | Replaced | A provider withheld a fifth of its slots, so all its arrays were kept, [as designed](damaged-slots.md). A node with whole copies of a shard of 19 MB then had 70 MB of those, and 171 MB in all, for a limit of 168. Only the arrays that are kept for returned slots are excused, up to the size of the node's others and for a second after their release. Once the writes have stopped, the whole limit holds. |
-
 ## Results that varied
 
 | Observation | Cause |

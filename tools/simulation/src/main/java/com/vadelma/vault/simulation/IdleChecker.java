@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.common.ShardSettings;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /**
  * Checks invariant 12: whatever some nodes do, a shard without requests stops writing to the
@@ -26,12 +25,6 @@ public final class IdleChecker {
 
   /** Runs until no healthy node has received a put for {@link #QUIET_SECONDS}. */
   public void waitUntilWritesStop(long maxBytesPerNode) {
-    waitUntilWritesStop(maxBytesPerNode, _ -> 0);
-  }
-
-  /** A node may exceed {@code maxBytesPerNode} by its {@code temporaryBytes} until the end. */
-  public void waitUntilWritesStop(
-      long maxBytesPerNode, ToLongFunction<SimulatedStorageNode> temporaryBytes) {
     ShardSettings settings = cluster.scenario.settings();
     // With a short erasure deadline, the sweep of the paged engine never stops for long.
     boolean mustStop =
@@ -40,17 +33,10 @@ public final class IdleChecker {
     int quietSeconds = 0;
     for (int seconds = 0; quietSeconds < QUIET_SECONDS; seconds++) {
       long previousBytes = sumPutBytes();
-      // An extent is deleted a moment after its release, so the last second's bytes count too.
-      long[] earlierBytes = healthyNodes.stream().mapToLong(temporaryBytes).toArray();
       cluster.events.runFor(SECONDS.toNanos(1));
       long putBytes = sumPutBytes() - previousBytes;
       quietSeconds = putBytes == 0 || !mustStop ? quietSeconds + 1 : 0;
-      for (int index = 0; index < earlierBytes.length; index++) {
-        SimulatedStorageNode node = healthyNodes.get(index);
-        checkDiskUse(
-            node,
-            maxBytesPerNode + Math.max(earlierBytes[index], temporaryBytes.applyAsLong(node)));
-      }
+      checkDiskUse(maxBytesPerNode);
       Invariant.WRITES_STOP.check(
           quietSeconds > 0 || seconds < TIMEOUT_SECONDS,
           () ->
@@ -59,14 +45,16 @@ public final class IdleChecker {
                   + TIMEOUT_SECONDS
                   + " s after the last request");
     }
-    healthyNodes.forEach(node -> checkDiskUse(node, maxBytesPerNode));
   }
 
-  private static void checkDiskUse(SimulatedStorageNode node, long maxBytes) {
-    long shareBytes = node.getShareBytes();
-    Invariant.DISK_USE_IS_BOUNDED.check(
-        shareBytes <= maxBytes,
-        () -> node.getName() + " stores " + shareBytes + " bytes; the limit is " + maxBytes);
+  private void checkDiskUse(long maxBytesPerNode) {
+    for (SimulatedStorageNode node : healthyNodes) {
+      long shareBytes = node.getShareBytes();
+      Invariant.DISK_USE_IS_BOUNDED.check(
+          shareBytes <= maxBytesPerNode,
+          () ->
+              node.getName() + " stores " + shareBytes + " bytes; the limit is " + maxBytesPerNode);
+    }
   }
 
   private long sumPutBytes() {

@@ -55,32 +55,6 @@ final class InventoryChecker {
     }
   }
 
-  /**
-   * Returns the bytes of the replaced arrays that {@code node} keeps for returned slots, up to
-   * those of its other arrays. Only the provider that withheld the slots has any.
-   */
-  long sumReturnedArrayBytes(SimulatedStorageNode node) {
-    ShardDirectory directory = cluster.getCommittedDirectory();
-    if (directory.getDamage().countKeptExtents() == 0) {
-      return 0;
-    }
-    var arrays = new ArrayList<StoredArray>();
-    directory.forEachArray(arrays::add);
-    arrays.removeIf(array -> !array.layout().nodeIds().contains(node.getMember().id()));
-    long returnedBytes = 0;
-    long currentBytes = 0;
-    for (StoredArray array : arrays) {
-      long counter = array.name().counter();
-      long byteCount = (long) array.slotCount() / array.layout().width() * array.valueBytes();
-      if (!directory.getDamage().isSuperseded(counter)) {
-        currentBytes += byteCount;
-      } else if (directory.getDamage().isKeptForReturnedSlots(counter)) {
-        returnedBytes += byteCount;
-      }
-    }
-    return Math.min(returnedBytes, currentBytes);
-  }
-
   /** Runs until each column of each array and log extent is complete. */
   void waitForRedundancy() {
     for (int seconds = 0; ; seconds++) {

@@ -176,12 +176,12 @@ public final class ObliviousSimulation {
     }
     recorder.recordEvent(rotatesKey ? "rotate the key, and wait" : "wait until the shard is idle");
     var idleChecker = new IdleChecker(cluster, cluster.storageNodes);
-    idleChecker.waitUntilWritesStop(MAX_BYTES_PER_NODE, inventory::sumReturnedArrayBytes);
+    idleChecker.waitUntilWritesStop(MAX_BYTES_PER_NODE);
     if (hasLostSlots) {
       // The refresh has met every lost slot by now, and no record needs one any longer.
       recorder.recordEvent("abandon the missing slots");
       CompletableFuture<Long> slotCount = cluster.drawLeader().getShard().abandonMissingSlots();
-      idleChecker.waitUntilWritesStop(MAX_BYTES_PER_NODE, inventory::sumReturnedArrayBytes);
+      idleChecker.waitUntilWritesStop(MAX_BYTES_PER_NODE);
       checkService(slotCount.state() == Future.State.SUCCESS, "abandoning the missing slots");
     }
     inventory.checkLeftoverExtents(cluster.storageNodes);
@@ -342,8 +342,7 @@ public final class ObliviousSimulation {
     }
     var healthyNodes = new ArrayList<>(cluster.storageNodes);
     healthyNodes.removeAll(fault.nodes());
-    new IdleChecker(cluster, healthyNodes)
-        .waitUntilWritesStop(MAX_BYTES_PER_NODE, inventory::sumReturnedArrayBytes);
+    new IdleChecker(cluster, healthyNodes).waitUntilWritesStop(MAX_BYTES_PER_NODE);
   }
 
   private long sumPutBytes() {
