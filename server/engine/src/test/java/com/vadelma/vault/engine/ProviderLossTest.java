@@ -267,6 +267,28 @@ class ProviderLossTest {
         .isGreaterThan(fixture.shard.getDirectory().getEvictionPeriod());
   }
 
+  /** A few slots of each array are far less than a batch, but keep all of them. */
+  @Test
+  void quietShardSoonReleasesManyArraysAfterTheirSlotsReturn() {
+    fixture.storeRecords(0, 3 * RECORD_COUNT, 1);
+    var forger = new SlotForger(fixture);
+    for (StoredArray array : getDamage().listBindableArrays()) {
+      for (int rank = 0; rank < array.slotCount(); rank += 100) {
+        forger.forgeSlot(SlotId.forArray(array, rank));
+      }
+    }
+    startRefresh();
+    runRoundsUntil(() -> !fixture.shard.getDirectory().isRefreshing());
+    assertThat(getDamage().countSlots(SlotState.MISSING)).isBetween(100L, 2000L);
+    forger.returnAllSlots();
+    runRoundsUntil(() -> getDamage().countSlots(SlotState.MISSING) == 0);
+
+    runRoundsUntil(() -> getDamage().listExtents().isEmpty(), 8);
+
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
   @Test
   void idleShardCorrectsEveryBatchAndReleasesTheOldKey() {
     withholdClosingSharesFromARefresh();

@@ -1,11 +1,14 @@
 package com.vadelma.vault.engine.damage;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.CommandResult;
 import com.vadelma.vault.directory.damage.DamagedExtent;
 import com.vadelma.vault.directory.damage.MissingSlotReference;
 import com.vadelma.vault.directory.damage.SlotId;
 import com.vadelma.vault.directory.damage.SlotState;
+import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.schedule.PlannedJob;
 import com.vadelma.vault.directory.state.DamageView;
 import com.vadelma.vault.directory.state.ShardDirectory;
@@ -53,6 +56,16 @@ public final class DamageTracker {
   /** Corrections then take a third of the memory of a cache for 5% of the records. */
   private static final int BLOCKS_PER_RETURNED_SLOT = 64;
 
+  /** Kept arrays of this size add half or more to a provider's space. */
+  private static final int KEPT_SLOTS_PER_BLOCK = 2;
+
+  private static final int MIN_KEPT_SLOTS = 32_768;
+
+  /**
+   * While reads still meet bad slots, faster steps would keep new arrays as fast as they free any.
+   */
+  private static final long QUIET_NANOS = SECONDS.toNanos(3);
+
   private final LeaderContext context;
   private final ShardDirectory directory;
   private final Proposer proposer;
@@ -68,6 +81,7 @@ public final class DamageTracker {
 
   private int unappliedReturnCount;
   private long returnedSlotCount;
+  private long lastBadSlotNanos;
   private boolean hasLoggedLimit;
 
   public DamageTracker(
@@ -76,6 +90,7 @@ public final class DamageTracker {
     this.proposer = proposer;
     this.cache = cache;
     directory = context.directory;
+    lastBadSlotNanos = context.nanoTime();
     retrier = new SlotRetrier(context, arrays, this::hasRoomForCorrection, this::onSlotReturned);
   }
 
@@ -100,6 +115,7 @@ public final class DamageTracker {
    *     has no room, so that it must repeat its read. It may run before this returns.
    */
   public void commitBadSlots(Collection<SlotId> badSlots, Consumer<Boolean> onDecided) {
+    lastBadSlotNanos = context.nanoTime();
     // A log extent can be released during a refill. No pinned block is in it then.
     SortedSet<SlotId> slots = new TreeSet<>(badSlots);
     Map<Long, Boolean> isStoredByCounter = new HashMap<>();
@@ -205,10 +221,34 @@ public final class DamageTracker {
   }
 
   /**
-   * Returns whether missing slots are not retried until a full batch of returned ones is dropped.
+   * Returns whether the returned slots should be dropped soon, which takes steps: a full batch of
+   * them blocks the retries of missing slots, or their arrays take much space.
    */
-  public boolean isBatchBlockingSlots() {
-    return !hasRoomForCorrection() && directory.getDamage().countSlots(SlotState.MISSING) > 0;
+  public boolean needsSteps() {
+    if (correctionsBySlot.isEmpty()) {
+      return false;
+    }
+    if (!hasRoomForCorrection() && directory.getDamage().countSlots(SlotState.MISSING) > 0) {
+      return true;
+    }
+    long maxSlotCount =
+        Math.max(MIN_KEPT_SLOTS, (long) KEPT_SLOTS_PER_BLOCK * directory.getPublicBlockCount());
+    return context.nanoTime() - lastBadSlotNanos >= QUIET_NANOS
+        && countReleasableSlots() > maxSlotCount;
+  }
+
+  /** Returns the size of the replaced arrays that only returned slots keep. */
+  private long countReleasableSlots() {
+    long slotCount = 0;
+    for (DamagedExtent extent : directory.getDamage().listExtents()) {
+      StoredArray array = directory.findArray(extent.counter());
+      if (array != null
+          && extent.missingCount() == 0
+          && directory.getDamage().isSuperseded(extent.counter())) {
+        slotCount += array.slotCount();
+      }
+    }
+    return slotCount;
   }
 
   /** Returns whether missing slots may be readable, and only wait for their retry or batch. */

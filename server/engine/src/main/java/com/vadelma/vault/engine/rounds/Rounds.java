@@ -141,7 +141,7 @@ public final class Rounds {
       return;
     }
     // Only steps end a batch of returned slots. A provider must not make an idle shard take them.
-    boolean endsBatch = isInUse && damage.isBatchBlockingSlots() && !jobs.isLate();
+    boolean endsBatch = isInUse && damage.needsSteps() && !jobs.isLate();
     int writeOnlyCount =
         Math.min(
             Math.max(computeWriteOnlySteps(), endsBatch ? UNBLOCKING_STEPS : 0),
