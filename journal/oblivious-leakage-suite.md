@@ -69,3 +69,13 @@ and neither has the form with 200,000 records.
 One run, with full pads: 62,424 slots read once, 843 deleted columns read whole, 125,619 identifiers, 1.3 GB of files without a marker, and 321,424 random and distinct slots.
 The label ages scored z = -0.4, 0.7, -0.1 and 0.8 at the four providers, on 67 to 69 pairs of phases. Their standard error was three times that in virtual time, so this run would have missed the control at the pad providers.
 It took 660 CPU-seconds, and so is not among the tests.
+
+## Public quantities that differ between two runs
+
+The exact test of equal volumes under faults failed twice, for changes that used only public quantities. Its two runs damage different arrays, so anything that depends on which array is damaged differs.
+The test stayed as it was, since it cannot tell such a quantity from a secret one.
+
+| Quantity | Change |
+| --- | --- |
+| A `Finish` was padded for the returned slots of its own partition. | Only if all references together exceed the padding that every partition gets (f439a074) |
+| An idle shard's refresh was paced by the bytes of all arrays, including those kept for damaged slots. | Those are omitted, since a refresh does not rewrite them (5588e2de). |

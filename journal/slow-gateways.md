@@ -83,7 +83,8 @@ One transfer followed an urgent move to a member without the copy, which handed 
 
 A later full-size run with the fix had 3 transfers in four minutes at 210,000/s, each with a cause. Its logs show two limits of the comparison, which remain:
 
-- An urgent move does not wait for a warm target. One more such move went to a cold member, and came back after 1.6 s.
+- An urgent move does not wait for a warm target. One shard went to a cold member three times in 77 s. It came back twice, and the third refill took 54 s.
+  Commit 569c7f77, which is only in the history, waits for up to 60 s unless the leader has a fault. No cluster has run it, and it could keep a shard at a leader whose requests time out.
 - A gateway with half of its cores stolen kept its shard for minutes at a time. It was slower than a member only now and then, and took the shard back after each hold-down. An idle standby was no member of that shard, and a replica moves only if all members are slow.
 
 ## Not measured
