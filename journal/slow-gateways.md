@@ -79,12 +79,13 @@ A leader that has been warm in its term now keeps the shard (`SuccessorTest`), a
 | A leader always reports itself as warm | After a transfer, that report would draw the shard back from a successor whose mark is equal. |
 | Compare marks instead of flags | A report is up to 1 s old, so it needs a margin, which is the same rule. |
 
-One transfer followed an urgent move to a member without the copy, which handed back after 1.4 s, when the old leader was no longer slower. That stays, since it saved a whole refill.
+One transfer followed an urgent move to a member without the copy, which handed back after 1.4 s, when the old leader was no longer slower. That saved a whole refill.
 
-A later full-size run with the fix had 3 transfers in four minutes at 210,000/s, each with a cause. Its logs show two limits of the comparison, which remain:
+A later full-size run with the fix had 3 transfers in four minutes at 210,000/s, each with a cause. Its logs show two more faults:
 
-- An urgent move does not wait for a warm target. One more such move went to a cold member, and came back after 1.6 s.
-- A gateway with half of its cores stolen kept its shard for minutes at a time. It was slower than a member only now and then, and took the shard back after each hold-down. An idle standby was no member of that shard, and a replica moves only if all members are slow.
+- An urgent move did not wait for a warm target. One shard went to a cold member three times in 77 s. It came back twice, and the third refill took 54 s.
+  Now only a fault, or 60 s of slowness, moves a shard to a cold member. No cluster has run with that rule.
+- Not fixed: a gateway with half of its cores stolen kept its shard for minutes at a time. It was slower than a member only now and then, and took the shard back after each hold-down. An idle standby was no member of that shard, and a replica moves only if all members are slow.
 
 ## Not measured
 

@@ -128,7 +128,7 @@ The logs of [that run](time-table-full-size.md), in which the last refill ended 
 | Cause | Evidence | Change |
 | --- | --- | --- |
 | The gateways that loaded their checkpoints first won all their elections. The preferred leader's head start was 0.6 s, and loads differ by seconds. | Gateways that began one refill took 15 to 35 s. One with two took 41 and 43 s, one with three 43 to 51 s, and another with three had finished none after 57 s. | The other members wait while the preferred leader is running and could win (`CandidacyDelay`). |
-| A refill's own traffic made its leader slower than members that had finished theirs. | Four shards moved in the middle of a refill, for round trips of 192 to 776 ms, and began again. Those were the last to end. | For its first 60 s, such a leader moves to a cold member only for a fault. |
+| A refill's own traffic made its leader slower than members that had finished theirs. | Four shards moved in the middle of a refill, for round trips of 192 to 776 ms, and began again. Those were the last to end. | A slow leader [waits for a warm member](slow-gateways.md#transfers-without-a-cause), for up to 60 s. |
 
 A transfer right after the election was rejected: Ratis allows none before the log has been replayed, and by then the preferred leader may be 10 s behind.
 

@@ -24,7 +24,7 @@ public record DelayReport(List<Integer> intervalMillis, int heldMillis, Capacity
   /** A smaller difference is within what a shard's own traffic adds to its leader. */
   private static final int SLOW_MARGIN_MILLIS = 20;
 
-  /** With a greater difference requests time out, so even a cold or busy member is better. */
+  /** With a greater difference requests time out, so even a busy member is better. */
   private static final int URGENT_MARGIN_MILLIS = 200;
 
   /** By how much one gateway is slower than another. Least first. */

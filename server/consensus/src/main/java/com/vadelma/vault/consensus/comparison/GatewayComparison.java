@@ -38,7 +38,7 @@ public final class GatewayComparison {
 
   private static final int DESCRIBED_INTERVAL_COUNT = 7;
 
-  /** A member that should take a shard. An urgent transfer does not wait until it is warm. */
+  /** A member that should take a shard. An urgent transfer needs no spare capacity. */
   public record Target(String name, boolean isUrgent) {}
 
   private record Interval(int totalMillis, Delay largestDelay) {}

@@ -37,6 +37,9 @@ final class ComparingSelector implements MemberSelector {
   /** The time for a substitute to load the directory and join. */
   private static final Duration SWAP_TIMEOUT = Duration.ofMinutes(2);
 
+  /** A leader that stays slow for this long may be the reason why no member becomes warm. */
+  private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(60);
+
   private record Request(String peer, CompletableFuture<Reply> reply) {}
 
   private record Reply(boolean isGranted, long nanos) {}
@@ -52,6 +55,7 @@ final class ComparingSelector implements MemberSelector {
   private @Nullable Target target;
   private @Nullable Swap swap;
   private long swapStartNanos;
+  private long urgentSinceNanos;
 
   ComparingSelector(
       ConsensusConfig config,
@@ -88,6 +92,9 @@ final class ComparingSelector implements MemberSelector {
             membership.getZoneLayout()),
         state.isConfigurationStable(),
         reports);
+    if (!isUrgent()) {
+      urgentSinceNanos = System.nanoTime();
+    }
     target =
         comparison
             .findTarget(collectDelays(readyPeers, reports), successors.findSuccessor())
@@ -164,8 +171,9 @@ final class ComparingSelector implements MemberSelector {
   }
 
   @Override
-  public boolean hasFault() {
-    return !comparison.getReport().canServe();
+  public boolean acceptsColdTarget() {
+    return !comparison.getReport().canServe()
+        || System.nanoTime() - urgentSinceNanos > MAX_WARMING_TIME.toNanos();
   }
 
   @Override

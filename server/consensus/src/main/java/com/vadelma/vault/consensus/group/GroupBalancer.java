@@ -202,10 +202,10 @@ final class GroupBalancer {
     nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
   }
 
-  /** A refill's own traffic makes its leader slow, and a cold member would start it again. */
+  /** A cold member refuses misses for its whole refill, which is worse than most slow leaders. */
   private boolean mayMoveToFasterMember(Map<String, PeerReport> reports, String peer) {
     return selector.isUrgent()
-        ? !successors.isRefilling() || selector.hasFault() || isWarm(reports, peer)
+        ? isWarm(reports, peer) || selector.acceptsColdTarget()
         : canServeAtOnce(reports, peer);
   }
 

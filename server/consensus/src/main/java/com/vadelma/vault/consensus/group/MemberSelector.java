@@ -35,13 +35,13 @@ interface MemberSelector {
     return Optional.empty();
   }
 
-  /** Returns whether the transfer to the target must not wait for it to become warm. */
+  /** Returns whether the transfer to the target needs no spare capacity and no current stream. */
   default boolean isUrgent() {
     return false;
   }
 
-  /** Returns whether this gateway has a fault, as opposed to being slow. */
-  default boolean hasFault() {
+  /** Returns whether an urgent transfer is worth a whole refill at its target. */
+  default boolean acceptsColdTarget() {
     return false;
   }
 

@@ -28,9 +28,6 @@ final class SuccessorSelector implements AutoCloseable {
 
   private static final Duration MAX_DRAIN_DELAY = Duration.ofSeconds(10);
 
-  /** A leader whose refill takes longer than this may be the cause of that. */
-  private static final Duration MAX_REFILL_TIME = Duration.ofSeconds(60);
-
   private final int shard;
   private final StateMachineDriver driver;
   private final PeerNetwork network;
@@ -40,9 +37,6 @@ final class SuccessorSelector implements AutoCloseable {
 
   /** The last term in which this member was a warm leader. */
   private long warmLeaderTerm = -1;
-
-  private long leaderTerm = -1;
-  private long leaderStartNanos;
 
   SuccessorSelector(int shard, StateMachineDriver driver, PeerNetwork network) {
     this.shard = shard;
@@ -107,19 +101,9 @@ final class SuccessorSelector implements AutoCloseable {
 
   /** Call it at each tick as the leader of {@code term}, once the earlier log is replayed. */
   void recordLeaderTick(long term) {
-    if (term != leaderTerm) {
-      leaderTerm = term;
-      leaderStartNanos = System.nanoTime();
-    }
     if (isSelfWarm()) {
       warmLeaderTerm = term;
     }
-  }
-
-  /** Returns whether this leader began cold a short time ago, and is not warm yet. */
-  boolean isRefilling() {
-    return warmLeaderTerm != leaderTerm
-        && System.nanoTime() - leaderStartNanos < MAX_REFILL_TIME.toNanos();
   }
 
   /**

@@ -68,7 +68,7 @@ class SlowGatewayTest {
   }
 
   @Test
-  void slowLeaderFinishesItsRefillBeforeItHandsOverToAColdMember() throws Exception {
+  void slowLeaderWaitsForAWarmMemberDuringItsRefillAndAfterIt() throws Exception {
     startColdCluster();
     long term = preferred.getStatus().term();
     preferred.providerDelay = SLOW_PROVIDER;
@@ -78,6 +78,10 @@ class SlowGatewayTest {
     assertThat(preferred.getStatus().term()).isEqualTo(term);
 
     preferred.isWarm = true;
+    Thread.sleep(Duration.ofSeconds(3));
+    assertThat(preferred.getStatus().term()).isEqualTo(term);
+
+    cluster.nodes.forEach(node -> node.isWarm = true);
     waitUntilPreferredHandsOver("provider 3 is slow");
   }
 
