@@ -85,6 +85,7 @@ One run on a local cluster of three shards and 15 nodes, on 8 cores of a busy ma
 | 12 concurrent conditional writes at three gateways, for each of 10 identifiers | One 201 and eleven 200 each time, and one Patient |
 
 That run also showed that the purge of a mistyped id claimed to have deleted the Patient. The answer now says that none existed.
+The test after a conversion showed that the Java client took the answer of `$everything` for a proxy's, since it names no shard.
 
 ## Tests
 

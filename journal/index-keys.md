@@ -89,7 +89,7 @@ So messages without keys keep their bytes. With the paged engine the gateway ref
 
 ## What remains
 
-- The target of 100 ms at p99 for a chart of 250 uncached records is not measured, nor the main job with two keys on every record.
+- The target of 100 ms at p99 for a chart of 250 uncached records is not measured on a quiet machine, nor the main job with two keys on every record. `tools/bench/measure-lookup` does both. Its trial run, on 8 cores that a full test run also used, gave a median of 215 ms and at most 371 ms for 35 charts.
 - The fault suite and the leakage suite have no queries.
 - A split's messages and `ImportPlaceholder` got new fields under their old format versions, before any release had them.
 - A listing does not carry its requester, so a shard counts it as interactive work of the default one.
