@@ -9,7 +9,7 @@
 | The 101 scripts of earlier bugs | [Met](cases-on-the-oblivious-engine.md), on two earlier builds: 96 unchanged, and five as adapted copies. |
 | Three independent testers | [Met](testers-of-the-oblivious-engine.md): 6.3 million operations, and no loss or wrong answer. None ran the last fixes, and all missed a loss that a seed found. |
 | Speed on one machine | [Missed](one-machine-steady-state.md). One comparison gave 0.900 times the rate and an equal p99 at 15,000/s. The later one gave 0.865, and a store p99 of 30 ms against 16. |
-| Speed on one full shard | [Met](one-shard-gate.md) with a `dummy_ratio` of 1.5, in windows of 15 to 20 s. |
+| Speed on one full shard | [Met](one-shard-gate.md#with-the-default-settings) with the default settings, in windows of 15 to 20 s. |
 
 ## Why the seeds were not made cheaper
 

@@ -1,6 +1,6 @@
 # One full shard against release 0.4.0
 
-The oblivious engine must saturate at 0.9 times the rate of release 0.4.0 (541274e7) or more, with a p99 that is no worse, by the medians of interleaved windows. **Both comparisons meet that.**
+The oblivious engine must saturate at 0.9 times the rate of release 0.4.0 (541274e7) or more, with a p99 that is no worse, by the medians of interleaved windows. **All three comparisons meet that.** [The last](#with-the-default-settings) had the default settings and no patch.
 [read-thread.md](read-thread.md) has the changes that preceded them. Pairs are fetch / store, and times are ms.
 
 ## Method
@@ -12,6 +12,22 @@ Saturated windows had 1,024 clients for 15 s, after 12 to 15 s of warm-up. Windo
 The sweep of 0.4.0 ran in every window. The new engine's jobs ran at their scheduled rate, but it had not completed a pad cycle. The idle engine's processes kept running, and its scrubbers read the disks.
 
 No window was dropped, no request in them failed, and no answer was wrong. Brackets give the cores that the hypervisor withheld from the leader (*steal*).
+
+## With the default settings
+
+The build is 0d568fa6, with a `dummy_ratio` of 2.5, on other machines of the same sizes. Its generator drove both engines. Each window had 15 s of warm-up, and the engines took turns to go first. The floor was 40 ms.
+
+| Window | Saturated, oblivious | Saturated, 0.4.0 | p99 at 13,125/s, oblivious | p99, 0.4.0 |
+| --- | --- | --- | --- | --- |
+| 1 | 22,644 (1.6) | 19,176 (1.6) | 56 / 63 (0.9) | 77 / 106 (1.3) |
+| 2 | 23,078 (1.1) | 19,175 (1.2) | 71 / 61 (0.6) | 127 / 147 (1.1) |
+| 3 | 21,648 (1.0) | 26,588 (0.3) | 54 / 54 (0.5) | 67 / 72 (0.4) |
+| 4 | 18,420 (3.4, then 0.1) | 21,093 (1.0) | 118 / 115 (0.5) | 79 / 88 (0.6) |
+| 5 | 24,952 (0.0) | 9,249 (4.0) | 191 / 202 (1.8) | 175 / 193 (1.3) |
+| **Median** | **22,644** | **19,176** | **71 / 63** | **79 / 106** |
+
+The new engine lost two pairs of each kind, so the margin is within the hosts' noise. In its fourth saturated window it moved to a quieter gateway, and stayed there. The first three pairs, with both leaders on one machine, give the same saturated medians, and 56 / 61 against 77 / 106.
+Unlike in the other comparisons, **the sweep of 0.4.0 ran only in its last window,** which favors it. The new engine began five small repairs during the windows. No request in them failed, and a read-back of 100,000 records from each passed.
 
 ## With both leaders on one machine
 
