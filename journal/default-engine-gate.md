@@ -8,7 +8,7 @@
 | All fault scenarios and acceptance tests | Each has passed, [on several builds](acceptance-on-oblivious-engine.md). **No whole run was clean.** |
 | The 101 scripts of earlier bugs | [Met](cases-on-the-oblivious-engine.md), on two earlier builds: 96 unchanged, and five as adapted copies. |
 | Three independent testers | [Met](testers-of-the-oblivious-engine.md): 6.3 million operations, and no loss or wrong answer. None ran the last fixes, and all missed a loss that a seed found. |
-| Speed on one machine | [Missed](one-machine-steady-state.md). One comparison gave 0.900 times the rate and an equal p99 at 15,000/s. The later one gave 0.865, and a store p99 of 30 ms against 16. |
+| Speed on one machine | [Met](segment-reuse.md#the-comparison), with 1.04 times the rate, and at 15,000/s a fetch and store p99 of 12.9 and 14.9 ms against 15.9 and 17.2. Its p99 when saturated is worse. [Earlier code](one-machine-steady-state.md) gave 0.900 and 0.865. |
 | Speed on one full shard | [Met](one-shard-gate.md#with-the-default-settings) with the default settings, in windows of 15 to 20 s. |
 
 ## Why the seeds were not made cheaper
