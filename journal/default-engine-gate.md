@@ -4,7 +4,7 @@
 
 | Condition | State |
 | --- | --- |
-| 20,000 new seeds | **Missed.** 7,127 ran on twelve commits, which were seeds 100000 to 107126, and 12 failed. Eleven had four causes that are fixed, and seed 106029 [had a fifth](bugs/N-slow-batches-of-returned-slots.md). A seed takes 7.5 CPU-seconds. |
+| 20,000 new seeds | **All ran, and one still fails.** Seeds 100000 to 119999 ran once each, [on 26 commits](engine-simulation.md#the-20000-seeds), and 18 failed. The last 2,763 ran on the final code, bae75de5, and passed. Of the 18, 17 pass on that code. Seed 106029 now exceeds the limit on a node's disk use by 2%, [which is open](bugs/N-kept-arrays-double-space.md) and loses nothing. |
 | All fault scenarios and acceptance tests | Each has passed, [on several builds](acceptance-on-oblivious-engine.md). **No whole run was clean.** |
 | The 101 scripts of earlier bugs | [Met](cases-on-the-oblivious-engine.md), on two earlier builds: 96 unchanged, and five as adapted copies. |
 | Three independent testers | [Met](testers-of-the-oblivious-engine.md): 6.3 million operations, and no loss or wrong answer. None ran the last fixes, and all missed a loss that a seed found. |
@@ -19,7 +19,7 @@
 | Nodes in memory, for about a third less | Seeds would no longer crash the nodes' item store. |
 | Fewer large shards | The paged engine's simulation has as many. |
 
-The seeds keep finding real bugs: four causes in the first 5,638, and one of them lost a record.
+The seeds kept finding real bugs: four causes in the first 5,638, of which one lost a record, and seven more in the rest.
 
 ## Work that waits for the gate
 

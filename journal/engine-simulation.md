@@ -80,6 +80,28 @@ Two options might each halve the cost, by estimate, and were not built: nodes wi
 
 Of the first 5,638 seeds with half of the shards large, 11 failed, for these four causes. They ran on eleven commits.
 
+## The 20,000 seeds
+
+Each seed ran once, on the newest commit at that time. Seeds took 7.0 CPU-seconds each, without the garbage collector and the compiler.
+
+| Commits | Seeds | Failed |
+| --- | --- | --- |
+| Twelve, up to 8fce943b | 7,127 | The eleven above, and [106029](bugs/N-slow-batches-of-returned-slots.md) |
+| fa09da3b | 1,200 | |
+| c8ef09fe | 927 | [108522 and 108528](bugs/N-uncorrected-returned-slots.md) |
+| 49bca173, 7ac33166 and 7f517b82, with queries from here on | 1,507 | |
+| f439a074 | 837 | [111353](bugs/N-repairs-for-lying-nodes.md) |
+| fb108408, d150ed29 and 276e0342 | 2,260 | |
+| 5588e2de | 1,273 | [114228](bugs/N-endless-replacement-of-pad-arrays.md), [114774](bugs/N-recovery-misses-unlisted-shares.md) and [115213](bugs/N-kept-arrays-double-space.md) |
+| 9a58d24d, 2e91fcc8 and 81896126 | 2,106 | |
+| bae75de5, the final code | 2,763 | |
+
+Each of the last seven passed on its own commit with its fix added. On the final code, 17 of the 18 pass, and 106029 fails for the cause of 115213.
+A change of the engine changes a seed's run, so those repetitions are in effect new seeds, and the directed tests keep the cases.
+One failure in the final code's 2,781 runs means that 20,000 seeds on it would probably have several.
+
+One JVM with 14 GB of heap and 12 threads ran out of memory. Its 12 unfinished seeds ran again on a later commit, and passed.
+
 ## Not covered
 
 Gateways that all start from old disks and PostgreSQL servers are absent. The checkers of repair, erasure and disk use have [mutations](mutations.md#on-the-oblivious-engine) instead of controls, and the copy of a successor is checked only through the answers after a takeover.

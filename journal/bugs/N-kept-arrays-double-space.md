@@ -1,4 +1,4 @@
-# Returned slots doubled a provider's space for long (fixed)
+# Returned slots doubled a provider's space for long (shortened; the peak is open)
 
 **Found by** seed 115213 of the oblivious simulation, on 5588e2de: a node held 171 MB, for a limit of 168.
 
@@ -17,4 +17,8 @@ The node had 75 MB of current and retired arrays, 72 MB of kept ones, and 24 MB 
 
 **Test.** `ProviderLossTest.quietShardSoonReleasesManyArraysAfterTheirSlotsReturn`
 
-**What remains.** The peak itself is the same: a provider that withholds slots can hold its arrays twice until they have returned and those steps have ended. A seed whose idle phase starts in that time can still exceed the limit.
+**What remains.** The peak itself is the same: a provider that withholds slots can hold its arrays twice until they have returned and those steps have ended.
+
+Seed 106029 shows that on bae75de5, and fails `DISK_USE_IS_BOUNDED` with 172 MB. A node of the provider that withheld slots has 65 MB of current arrays, 78 MB of kept ones, and 29 MB of logs and backups.
+Another provider then crashes for good, so no step releases them. No record is lost, the use does not grow, and the other providers keep nothing extra.
+A limit on the kept bytes would stop the shard after a provider's total loss, [as the first table did](N-provider-loss-stops-shard.md). This has no test besides the seed.
