@@ -7,6 +7,7 @@ import com.vadelma.vault.history.Violation;
 import com.vadelma.vault.simulation.SeedReport;
 import com.vadelma.vault.storage.memory.MemoryProviders;
 import com.vadelma.vault.storage.nodes.Placement;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -18,6 +19,8 @@ class ObliviousSimulationTest {
 
   /** None of the first seeds has three copies of full pads. */
   private static final long FULL_COPIES_SEED = 38;
+
+  private static final long WITHHELD_SLOTS_SEED = 106_029;
 
   @Test
   void invariantsHoldForEachSeed() {
@@ -53,6 +56,15 @@ class ObliviousSimulationTest {
     return report.scenario().settings().padFormat()
         + " "
         + Placement.computeWidth(MemoryProviders.createMembership(nodeCount).listActiveNodes(0));
+  }
+
+  /** A change of the engine's schedule changes this run, and may then need another seed. */
+  @Test
+  @ExpectedFailure(issue = "N-kept-arrays-double-space", message = "DISK_USE_IS_BOUNDED")
+  void diskUseIsBoundedAfterAProviderHasWithheldSlots() {
+    assertThat(ObliviousSimulation.runSeed(WITHHELD_SLOTS_SEED).violations())
+        .extracting(Violation::formatReport)
+        .isEmpty();
   }
 
   @Test
