@@ -1,6 +1,9 @@
 # Whether the oblivious engine may become the default
 
-**Not yet.** The seeds and the speed on one machine miss their conditions, and the others hold only on earlier commits.
+**Not yet: one of the 20,000 seeds fails.** Both speed conditions are met.
+
+That seed exceeds a limit on disk use by 2%, at a provider that had withheld slots, and loses nothing. [Two changes of the product](bugs/N-kept-arrays-double-space.md) did not end it.
+A looser check would, but the gate asks for unchanged limits. So the paged engine stays the default until either the peak or that limit is changed.
 
 | Condition | State |
 | --- | --- |
@@ -23,11 +26,11 @@ The seeds kept finding real bugs: four causes in the first 5,638, of which one l
 
 ## Work that waits for the gate
 
-These commits are in the history, and not in the tree. They form one series on 885ea1ec, so `git cherry-pick 885ea1ec..c3699c6b` applies the first part.
-No full test run has covered any of them. Later changes to `docs/` and the README conflict, since the pages move.
+Commit 23c796f8 is in the history, and not in the tree. It deletes the paged engine, makes the oblivious one the default, and converts at `cluster start`; see [its entry](deleting-the-paged-engine.md).
+It contains everything up to efaf6846, so this applies it:
 
-| Up to | Contents | Its journal entry |
-| --- | --- | --- |
-| c3699c6b | Deletes the paged engine, converts at `cluster start`, and regroups the docs. The source keeps 122,600 lines. The fixture of 0.5.0 is not written. | `deleting-the-paged-engine.md` |
-| a893f2eb | Index keys and `/v1/query`. It changes stored formats without new version numbers, and adds queries to every seed. | `index-keys.md` |
-| 0e83caa2 | FHIR searches, `$everything` and `$purge`, against a fake shard only. **Two decisions come first:** `$purge` deletes resources that patients share, and a resource with over 16 keys is refused, also by the converter. | `fhir-search.md` |
+```sh
+git diff --binary efaf6846 23c796f8 | git apply --3way
+```
+
+Later changes to the docs and the journal conflict, and `ObliviousSimulationTest` has been renamed there. The fixture of 0.5.0 must then be written, which is one command and gave 47 MB.

@@ -14,7 +14,6 @@ These are known from reading the code, and none was reproduced.
 
 These are known from reading, or from the simulation's counts:
 
-- A provider that withholds slots [can hold its arrays twice](bugs/N-kept-arrays-double-space.md), for as long as the shard takes no steps. Seed 106029 fails `DISK_USE_IS_BOUNDED` for that on bae75de5.
 - The size of a job's log entry can show in the backup that its evicted blocks lack more than two slots on average.
 - Two of six saturated windows on one machine had [0.016 and 0.04% of errors](one-machine-steady-state.md), whose cause was not recorded.
 - With many shards, [`disk_full` comes early](time-table-full-size.md#findings), at a projected 70% of the space. At full size it refused the end of the load.

@@ -21,4 +21,24 @@ The node had 75 MB of current and retired arrays, 72 MB of kept ones, and 24 MB 
 
 Seed 106029 shows that on bae75de5, and fails `DISK_USE_IS_BOUNDED` with 172 MB. A node of the provider that withheld slots has 65 MB of current arrays, 78 MB of kept ones, and 29 MB of logs and backups.
 Another provider then crashes for good, so no step releases them. No record is lost, the use does not grow, and the other providers keep nothing extra.
-A limit on the kept bytes would stop the shard after a provider's total loss, [as the first table did](N-provider-loss-stops-shard.md). This has no test besides the seed.
+A limit on the kept bytes would stop the shard after a provider's total loss, [as the first table did](N-provider-loss-stops-shard.md).
+`ObliviousSimulationTest` runs that seed as an expected failure.
+
+**Two attempts on the peak** are only in the history, since the seed fails with both. Each row is one run, and each change alters the rest of the run. Sizes are MB at that provider's node.
+
+| Change | Kept arrays | Current and retired arrays | Log extents | At the failed check |
+| --- | --- | --- | --- | --- |
+| None | 78 | 65 | | 172 |
+| While over a quarter of a pad provider's arrays are kept, its cycles last 0.5 N steps instead of 2.5 N (c5f46642) | 76 | 35 to 47 | Up to 11, of 4 each | 178 |
+| The same, and no more than two spare log extents then (049c3c0e) | 76 | 38 to 49 | Up to 11, and 6 at the end | 170 |
+
+The first halves the replacement arrays, from 67 to 34. But the log and the pending deletions vary between 10 and 55, and decide the check. I took most of that log for spare extents, which was wrong: it is retained.
+Smaller cycles might pass this seed, but only by chance. For 20,000 blocks, the kept arrays take about 84, the smallest replacements 41, and the log with pending deletions up to 55, which exceeds 168.
+
+So the limit and the design disagree, and one must change. The limit dates from a `dummy_ratio` of 1.5, at which pad arrays were 29% smaller, and from a damage table of at most 64 arrays.
+
+| Option | Cost |
+| --- | --- |
+| A limit that follows from N, with the kept arrays added at the provider that withheld them | It matches invariant 11, which bounds the *other* providers. A second reader found an excuse of this kind correct, but not as strict. |
+| Reserve the space in `GrowthLimit` | It halves the usable capacity, and does not lower the peak. |
+| Copy the returned slots into a small extent, and delete their arrays | A new kind of extent. It helps only once the slots have returned, as in both seeds. Not built. |
