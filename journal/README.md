@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are those of
-the commit at the time. [The README](../README.md) and `docs/` describe the product as it is.
+the commit at the time. [The README](../README.md) and `docs/` describe the product as it is. "Deleted" marks the designs of the paged engine.
 
 ## Bugs
 
@@ -46,22 +46,23 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [The warm successor of the oblivious engine](warm-successor.md)
 - [The first seconds of a new leader](takeover.md)
 - [Converting paged clusters](conversion.md)
+- [Deleting the paged engine](deleting-the-paged-engine.md)
 - [Timeouts of bulk transfers, and two nodes down](engine-timeouts.md)
 
 ## What providers learn
 
 - [The leakage suite of the oblivious engine](oblivious-leakage-suite.md)
-- [Unlinkability: what each mechanism gains and costs](unlinkability.md)
-- [Unlinkability between quiet and busy](moderate-load.md)
-- [Tests that confirm a fetch, and a limit for every row](confirmation-tests.md)
-- [Leakage of the log, the shuffle pool and stripes](log-leakage.md)
-- [A shuffle pool that grows with the shard, and that no provider can empty](growing-pool.md)
-- [What retries tell a faulty provider](faulty-providers.md)
+- [Unlinkability: what each mechanism gains and costs](unlinkability.md) (deleted)
+- [Unlinkability between quiet and busy](moderate-load.md) (deleted)
+- [Tests that confirm a fetch, and a limit for every row](confirmation-tests.md) (deleted)
+- [Leakage of the log, the shuffle pool and stripes](log-leakage.md) (deleted)
+- [A shuffle pool that grows with the shard, and that no provider can empty](growing-pool.md) (deleted)
+- [What retries tell a faulty provider](faulty-providers.md) (deleted)
 - [An oblivious page store](oblivious-store.md)
 - [Seeded shares](seeded-shares.md)
 - [Ciphers that tolerate a repeated slot](synthetic-iv.md)
 
-## Pages, the log and the shard
+## Pages, the log and the shard (deleted)
 
 - [Page format and page size](page-format.md)
 - [Fewer pages per operation](pages-per-operation.md)
@@ -82,22 +83,22 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Write streams](write-streams.md)
 - [Masked gets](masked-gets.md)
 - [The node's write path under arrays](node-write-path.md)
-- [Stripes](stripes.md)
-- [Fan-out or forwarding](write-forwarding.md)
+- [Stripes](stripes.md) (deleted)
+- [Fan-out or forwarding](write-forwarding.md) (deleted)
 - [PostgreSQL as a provider](postgresql-provider.md)
-- [Repair after the loss of a machine](repair.md)
-- [Slow, distant and silent nodes](slow-nodes.md)
-- [Stores while a provider is late](late-providers.md)
+- [Repair after the loss of a machine](repair.md) (deleted)
+- [Slow, distant and silent nodes](slow-nodes.md) (deleted)
+- [Stores while a provider is late](late-providers.md) (deleted)
 - [What one lying node could do](lying-nodes.md)
-- [An extent whose replicas are all unreachable](unreachable-extents.md)
-- [Writes that a provider makes useless](write-budgets.md)
+- [An extent whose replicas are all unreachable](unreachable-extents.md) (deleted)
+- [Writes that a provider makes useless](write-budgets.md) (deleted)
 - [Using the providers' disks](full-disks.md)
 - [Files that disappear under a running node](lost-files.md)
 - [Power loss on separate machines](power-loss.md)
 
 ## Directory, failover and recovery
 
-- [The directory's tables](directory.md)
+- [The directory's tables](directory.md) (deleted)
 - [The directory of the oblivious engine](engine-directory.md)
 - [PostgreSQL as a provider of the oblivious engine](engine-postgresql.md)
 - [Blocks of 512 bytes](engine-block-size.md)
@@ -109,7 +110,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Isolating credentials, and pacing bulk work](isolating-requesters.md)
 - [Failover from a silent gateway](failover.md)
 - [Unknown outcomes and slow nodes](unknown-outcomes.md)
-- [The directory backup](directory-backup.md)
+- [The directory backup](directory-backup.md) (deleted)
 - [Recovery with saved bundles](recovery-with-saved-bundles.md)
 - [Replicating credentials, keys and membership](replicated-documents.md)
 - [Growing beyond the initial number of shards](shard-growth.md)

@@ -51,5 +51,5 @@ A replica from a checkpoint is in `CheckpointTest`, a store of 16 MiB on a tiny 
 
 - Rule 12 holds only with an operator: an array with a missing slot delays an erasure or a drain until the slot is abandoned. To release it when no record needs it would show that.
 - The directory's clock misses up to a second of each idle leader. Leaders that all last under a second therefore delay an erasure.
-- Deletes are [refused on disks that another program has filled](bugs/N-foreign-full-disk.md). That test still runs only the paged engine.
+- Deletes are [refused on disks that another program has filled](bugs/N-foreign-full-disk.md). No test shows it reliably.
 - The seeds restore no memory image and set no capacity. Only the scripted tests do.

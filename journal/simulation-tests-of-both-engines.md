@@ -7,7 +7,7 @@ One allows more time: a provider that rejects puts stops the others' writes only
 
 | Promise | Paged test | Test now |
 | --- | --- | --- |
-| The seeds keep every invariant, and repeat in any process. | `SimulationTest`, `ReplayTest` | `ObliviousSimulationTest`, which repeats a seed only in one process. A port of `ReplayTest` passed once, with 5 seeds, and comes with the deletion. |
+| The seeds keep every invariant, and repeat in any process. | `SimulationTest`, `ReplayTest` | `ObliviousSimulationTest`, **`ReplayTest`** |
 | Splits keep every invariant and stay available. | `SplitSimulationTest`, `SplitAvailabilityTest` | `SplitSimulationTest`, `SplitTest`, `SplitDamageTest` |
 | A full provider refuses only growth, and deletes make room. | `DiskSpaceTest` | `DiskSpaceTest` (**4 more**), `RepairTest`. Deletes on disks that another program has filled passed or failed with the free files that were left, so that test was not kept. |
 | Space returns, and an idle shard stops writing. | `SweepConvergenceTest`, `IdleShardTest` | `SpaceReturnTest`, `FaultTest.idleShardStopsWriting`, `WRITES_STOP` |
@@ -28,7 +28,7 @@ One allows more time: a provider that rejects puts stops the others' writes only
 | A successor reads only what its copy lacks. | `WarmSuccessorTest` | `WarmSuccessorTest` |
 | A delayed keyed write takes effect once. | `DelayedWriteTest` | **`DelayedWriteTest`** of the simulation, and that of the engine |
 | A restored memory image repeats no keystream. | `MemoryImageTest` | `MemoryImageTest` |
-| Work does not grow with the records. | `BoundedWorkTest` | None yet; a port comes with the deletion. Measured once: 10,200 loop iterations per operation at 12,000 records, and 9,200 at 48,000. |
+| Work does not grow with the records. | `BoundedWorkTest` | **`BoundedWorkTest`**. Measured once: 10,200 loop iterations per operation at 12,000 records, and 9,200 at 48,000. |
 | Retries, log batches, faults and splits leak nothing. | `ReadRetryLeakageTest`, `WriteRetryLeakageTest`, `LogBatchLeakageTest`, `InducedLeakageTest`, `PoolDelayLeakageTest`, `SplitLeakageTest`, `SplitWriteLeakageTest` | The leakage suite, `VolumeTest`, `DamageLeakageTest`, `SplitVolumeTest`, `BackupTest` |
 | Costs are counted, and checkpoints restore. | `PageCostTest`, `DirectoryCostTest` | `EngineCostTest`, `CheckpointTest` |
 | A refill over a congested link delays no other request. | `FailoverTest`, `ColdRefillTest` | None: the memory providers have no bandwidth limit. |

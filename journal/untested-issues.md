@@ -31,24 +31,21 @@ These are known from reading, or from the simulation's counts:
 These failed on starved cores, and were not traced: the fault scenarios half-of-gateways-down (twice), gateway-provider-cut (once in two runs) and slow-gateway-disk, `ClusterGrowthTest`,
 and large attachments beside another credential's stores. The three scenarios [passed on sixteen cores](engine-fault-tests.md#on-sixteen-cores).
 
-## Only with data or nodes of 0.3.0
+## Only with data of earlier releases
 
-- Gateways of 0.3.0 check no write deadline, name no voters in their votes, complete no interrupted membership change, and adopt no announced term. A starting member can then wait for a silent gateway until they restart.
-- A node of 0.3.0 can copy a forged share in a repair. PostgreSQL shares of 0.3.0 that lose their count rows need the operator's SQL.
+- A conversion takes old Raft logs for current beside [a backup of 0.3.0](bugs/N-backup-without-trailers.md) that one provider has rolled back further.
+- Deletes [may be refused](bugs/N-foreign-full-disk.md) on disks that another program has filled. It depends on the free segment files that the nodes have left, and no test shows it reliably.
+- A conversion [is slow](bugs/N-fallback-pad-search.md) if the earlier release's full backups kept failing before it stopped.
+- PostgreSQL shares of 0.3.0 that lose their count rows need the operator's SQL.
 - A gateway that 0.3.0 recovered from an old bundle with `.ballot` files exits with 2 at the upgrade if the changes since that bundle cancel out. Its files equal [damaged ones](bugs/N-document-damaged-before-upgrade.md), and `upgrade check` does not see them. The message has the remedy.
 - A PostgreSQL member that [gets a removed member's id](bugs/N-member-name-reuse.md) may be refused for that member's `database_id`.
-- A split that the command of 0.3.0 started during an upgrade drops its old copies only once the child's leader runs 0.4.0.
-
-## Linking
-
-- Entries that are requested together share a delay, so a provider that identifies one's flush narrows down the others'. No attack in the suite models that.
 
 ## Outages and wrong reports
 
 A tester saw these:
 
 - Six administrators who changed credentials through the API at once got 504 for 233 of 314 changes. Six commands at once all succeeded.
-- An export with an id prefix spends its credential's rate limit on all records of the cluster, since only a page shows its id.
+- An export with an id prefix spends its credential's rate limit on all records of the cluster, since only a record's ciphertext shows its id.
 - `import` rejects two concatenated JSON documents that each have a byte order mark. A Bundle without entries stores nothing, and exits with 0.
 - `put` exits with 5 instead of 2 for an invalid `--media-type` or an empty `--idempotency-key`. `get --output -` writes a file named `-`.
 - Of two simultaneous `reset-admin` runs, one exits with 1 after 2 s, but says that it waited 20 s.

@@ -122,14 +122,6 @@ groups:
         annotations:
           summary: "Extents have lacked a copy for 30 minutes."
           description: "Run vadelma status to find the missing nodes."
-      - alert: VadelmaSweepBehind
-        expr: sum(vadelma_sweep_backlog_pages) > 0.2 * sum(vadelma_stored_slots)
-        for: 30m
-        labels:
-          severity: warning
-        annotations:
-          summary: "The sweep frees space more slowly than stores use it."
-          description: "Lower the store rate, or add provider nodes."
       - alert: VadelmaRoundsStalled
         expr: max by (shard) (vadelma_rounds_stalled) == 1
         for: 15s
@@ -177,7 +169,7 @@ groups:
           severity: critical
         annotations:
           summary: "Shard {{ $labels.shard }} may keep deleted data beyond the erasure deadline."
-          description: "Run vadelma status to find the outage or the unreadable data that stops the sweep or the refresh."
+          description: "Run vadelma status to find the outage or the unreadable data that stops the refresh."
       - alert: VadelmaOldKeyInUse
         expr: min(vadelma_oldest_key_generation) < max(vadelma_key_generation)
         for: 48h

@@ -22,3 +22,5 @@ Each leader of a parent scans its records once for each finished handover, and r
 **Open.** A drain waits if repair cannot move a pinned extent: it has no spare at its operator, or the lost share is at the draining provider.
 The node may then hold the only copy of a share that the page needs, so a fix needs that of [H11](H11-quarantine-pins-extents.md).
 `OperatorChangeTest.drainFinishesDespiteQuarantinedPages` is an expected failure.
+
+The paged engine and those tests are deleted. The open part remains in the oblivious engine, as an expected failure in `FaultyNodeTest`.

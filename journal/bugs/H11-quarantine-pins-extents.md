@@ -35,3 +35,5 @@ None.
 ## Attempts that failed
 
 None was made.
+
+The paged engine and those tests are deleted. The open part remains in the oblivious engine, as an expected failure in `RefreshTest`.

@@ -32,3 +32,5 @@ A shard whose full backups keep failing refuses writes sooner than its disks wou
 ## Attempts that failed
 
 None.
+
+The paged engine and those tests are deleted. The open part remains in the oblivious engine, as an expected failure in `BackupOutageTest`.

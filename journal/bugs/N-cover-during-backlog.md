@@ -28,3 +28,5 @@ None.
 ## Attempts that failed
 
 None was built.
+
+It ended with [the paged engine](../deleting-the-paged-engine.md).

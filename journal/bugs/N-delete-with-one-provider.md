@@ -31,3 +31,5 @@ None while two providers take writes in time.
 
 Both were rejected by reasoning. A write before each proposal only shortens the window, and tells providers a delete from a fetch. An intent in the backup would make
 `recover` either apply refused deletes or report damage after ordinary crashes.
+
+The paged engine and those tests are deleted. The open part remains in the oblivious engine, as an expected failure in `BackupOutageTest`.

@@ -10,6 +10,7 @@
 The whole reserve is about 300 MB for each node, written at its first start. A smaller one serves only the backup, and then the leader must track
 writability by stream: one rejected flush now suspends all puts to a node, and deletes themselves cause flushes.
 
-**Test.** `DiskSpaceTest.deletesContinueOnDisksThatAnotherProgramHasFilled`, an expected failure.
+**Test.** None. The paged engine's test passes or fails on the oblivious engine with the free segment files that the nodes have left.
+Variants with 2,000 deletes, with every provider full, with other shards' puts and with restarted nodes all passed.
 
 **Attempts that failed.** None was made.

@@ -27,3 +27,5 @@ While a provider is unwritable, each gateway sends 64 shares a second (197 KB) t
 ## Attempts that failed
 
 Probes of one share missed a path that carries no larger put. Handing over to any healthy member chose one that had not yet probed the provider.
+
+It ended with [the paged engine](../deleting-the-paged-engine.md).

@@ -1,4 +1,4 @@
-# A leader whose path to a provider carries no put hands over late (open)
+# A leader whose path to a provider carries no put hands over late
 
 ## Found by
 
@@ -28,3 +28,5 @@ None.
 ## Attempts that failed
 
 None was built.
+
+It ended with [the paged engine](../deleting-the-paged-engine.md).

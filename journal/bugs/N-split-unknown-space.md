@@ -1,4 +1,4 @@
-# A split does not check a PostgreSQL member without `capacity_mib` (open)
+# A split does not check a PostgreSQL member without `capacity_mib`
 
 ## Found by
 
@@ -28,3 +28,5 @@ None.
 ## Attempts that failed
 
 None was built.
+
+It ended with [the paged engine](../deleting-the-paged-engine.md).

@@ -1,4 +1,4 @@
-# Leaders that finish no refill miss the erasure deadline (open)
+# Leaders that finish no refill miss the erasure deadline
 
 ## Found by
 
@@ -28,3 +28,5 @@ None yet.
 ## Attempts that failed
 
 None was made.
+
+It ended with [the paged engine](../deleting-the-paged-engine.md).

@@ -16,6 +16,10 @@
       <artifactId>vadelma-engine</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.ozone</groupId>
+      <artifactId>hdds-erasurecode</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-testing</artifactId>
     </dependency>

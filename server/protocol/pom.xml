@@ -15,9 +15,5 @@
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-common</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.apache.ozone</groupId>
-      <artifactId>hdds-erasurecode</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>vadelma-shard</artifactId>
-  <description>The shard leader: rounds, pools, sweep, repair and backup</description>
+  <description>The interface between a gateway and its shards</description>
 
   <dependencies>
     <dependency>
@@ -26,10 +26,6 @@
     <dependency>
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-directory</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.bucket4j</groupId>
-      <artifactId>bucket4j_jdk17-core</artifactId>
     </dependency>
     <dependency>
       <groupId>com.vadelma.vault</groupId>

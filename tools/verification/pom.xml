@@ -32,16 +32,8 @@
       <artifactId>vadelma-history</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.vadelma.vault</groupId>
-      <artifactId>vadelma-simulation</artifactId>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -62,8 +54,7 @@
           <!-- From 32 cores on, two test classes run at once. -->
           <forkCount>0.0625C</forkCount>
         </configuration>
-        <!-- Runs the fault scenarios after the other tests. The leakage runs use all cores, and
-             some scenarios limit the time until service resumes. -->
+        <!-- Runs the fault scenarios after the other tests, because some limit the time until service resumes. -->
         <executions>
           <execution>
             <id>default-test</id>

@@ -148,7 +148,7 @@ public final class ClientConfig {
     return this;
   }
 
-  /** Makes this client's requests wait behind interactive ones, with the oblivious engine. */
+  /** Makes this client's requests wait behind interactive ones. */
   public ClientConfig setBulk(boolean isEnabled) {
     isBulk = isEnabled;
     return this;

@@ -97,7 +97,7 @@ public record Credentials(
       this(name, tokenSha256, rights, idPrefixes, requestsPerSecond, null, null, null);
     }
 
-    /** Returns a credential that may do everything, and that release 0.2.0 understands. */
+    /** Returns a credential that may do everything. */
     public static Credential createAdmin(String name, String tokenSha256) {
       return new Credential(
           name, tokenSha256, EnumSet.complementOf(EnumSet.of(Right.EXPORT)), List.of(), 0);
@@ -106,11 +106,6 @@ public record Credentials(
     /** Returns the expiry in milliseconds since 1970, or {@link Long#MAX_VALUE}. */
     public long parseExpiryMillis() {
       return expiresAt == null ? Long.MAX_VALUE : Instant.parse(expiresAt).toEpochMilli();
-    }
-
-    /** Returns whether a gateway of release 0.2.0 would refuse it, or drop its expiry. */
-    public boolean needsUpgradedGateways() {
-      return expiresAt != null || rights.contains(Right.EXPORT);
     }
   }
 

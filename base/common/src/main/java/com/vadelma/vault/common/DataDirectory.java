@@ -1,7 +1,6 @@
 package com.vadelma.vault.common;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -41,20 +39,10 @@ public final class DataDirectory implements AutoCloseable {
   private final List<FileIdentity> ownerFiles = new ArrayList<>();
   private boolean wasEmpty;
 
-  /** Only the gateways of the oblivious engine have {@code obliviousPadFormat}. */
+  /** Provider nodes and unconverted gateways have no {@code padFormat}. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Identity(
-      int formatVersion,
-      String clusterId,
-      String nodeName,
-      @Nullable PadFormat obliviousPadFormat) {
-    String describeSettings() {
-      return "engine = %s and pad_format = %s"
-          .formatted(
-              obliviousPadFormat == null ? Engine.PAGED : Engine.OBLIVIOUS,
-              Objects.requireNonNullElse(obliviousPadFormat, PadFormat.FULL));
-    }
-  }
+      int formatVersion, String clusterId, String nodeName, @Nullable PadFormat padFormat) {}
 
   private DataDirectory(Path path, FileChannel lockChannel) {
     this.path = path;
@@ -72,17 +60,21 @@ public final class DataDirectory implements AutoCloseable {
     return open(directory, new Identity(FORMAT_VERSION, clusterId, nodeName, null), false);
   }
 
-  /** Opens a gateway's directory, and also refuses the data of another engine or pad format. */
+  /** Opens a gateway's directory, and also refuses unconverted data and another pad format. */
   public static DataDirectory open(GatewayConfig config) throws IOException {
-    ShardSettings settings = config.shardSettings();
-    PadFormat padFormat = settings.engine() == Engine.OBLIVIOUS ? settings.padFormat() : null;
+    if (config.needsConversion()) {
+      throw new ConfigException(
+          "the bundle of gateway %s belongs to a cluster of release 0.4.0 or earlier, whose data needs a conversion; nothing was changed. Stop all gateways, upgrade the provider nodes, and run 'vadelma upgrade convert BUNDLE' on all gateways' machines at the same time. If the cluster is converted already, run 'vadelma upgrade finish', and use the new bundle. See docs/conversion.md"
+              .formatted(config.name()));
+    }
+    PadFormat padFormat = config.shardSettings().padFormat();
     return open(
         config.dataDirectory(),
         new Identity(FORMAT_VERSION, config.clusterId(), config.name(), padFormat),
         false);
   }
 
-  /** Opens a gateway's directory of either engine, and leaves it usable for its earlier release. */
+  /** Opens a gateway's directory of either format, and leaves it usable for its earlier release. */
   public static DataDirectory openForConversion(GatewayConfig config) throws IOException {
     var identity = new Identity(FORMAT_VERSION, config.clusterId(), config.name(), null);
     return open(config.dataDirectory(), identity, true);
@@ -129,12 +121,12 @@ public final class DataDirectory implements AutoCloseable {
     return path;
   }
 
-  /** Returns the format of an oblivious gateway's directory, and otherwise null. */
+  /** Returns null for the directory of a provider node or an unconverted gateway. */
   public @Nullable PadFormat readPadFormat() {
-    return readIdentity().obliviousPadFormat();
+    return readIdentity().padFormat();
   }
 
-  /** Makes this the directory of an oblivious gateway, which no paged gateway opens. */
+  /** Makes this the directory of a converted gateway, which no earlier release opens. */
   public void commitFormatDurably(PadFormat padFormat) throws IOException {
     Release.recordVersionDurably(path);
     Identity stored = readIdentity();
@@ -191,17 +183,20 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void checkFormat(Identity actual, Identity expected) throws IOException {
-    if (actual.obliviousPadFormat() != null && Files.exists(path.resolve(CONVERSION_DIRECTORY))) {
+    if (actual.padFormat() != null && Files.exists(path.resolve(CONVERSION_DIRECTORY))) {
       throw new ConfigException(
           "the conversion of data directory %s is unfinished; repeat 'vadelma upgrade convert' at all gateways"
               .formatted(path));
     }
-    if (actual.obliviousPadFormat() != expected.obliviousPadFormat()) {
+    if (actual.padFormat() == null && expected.padFormat() != null) {
       throw new ConfigException(
-          ("data directory %s was created with %s, but the bundle has %s; both are fixed when a"
-               + " cluster is created, so restore gateway.json from the cluster's bundles, or run"
-               + " 'vadelma upgrade convert'")
-              .formatted(path, actual.describeSettings(), expected.describeSettings()));
+          "data directory %s has the state of release 0.4.0 or earlier, but the bundle is a converted one; nothing was changed. If the cluster is converted, the directory is an old copy, so move it aside. Otherwise restore the earlier gateway.json, and run 'vadelma upgrade convert'"
+              .formatted(path));
+    }
+    if (actual.padFormat() != expected.padFormat()) {
+      throw new ConfigException(
+          "data directory %s was created with pad_format = %s, but the bundle has %s; it is fixed when a cluster is created, so restore gateway.json from the cluster's bundles"
+              .formatted(path, actual.padFormat(), expected.padFormat()));
     }
     if (actual.formatVersion() < FORMAT_VERSION) {
       Json.writeFileDurably(path.resolve(IDENTITY_FILE), expected);

@@ -2,6 +2,7 @@ package com.vadelma.vault.common;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host the address to listen on
  * @param tlsDirectory the argument of {@link NodeTls#load}
- * @param cacheMib the memory of all caches and shuffle pools of the gateway; null if it follows the
- *     size of the shards that the gateway leads
+ * @param cacheMib the memory of all caches of the gateway; null if it follows the size of the
+ *     shards that the gateway leads
  * @param keyringFile read and written through {@code keyWrapping}
  * @param postgresqlDirectory holds {@code NAME.json} for each POSTGRESQL member
  * @param role null for an ordinary gateway
@@ -39,7 +40,7 @@ public record GatewayConfig(
     Path credentialsFile,
     Path postgresqlDirectory,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Role role) {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
   public static final String FILE_NAME = "gateway.json";
   public static final int MAX_SHARD_COUNT = 1024;
 
@@ -48,6 +49,9 @@ public record GatewayConfig(
 
   /** Earlier versions hold {@link #MIN_DEFAULT_CACHE_MIB} if the topology has no value. */
   private static final int FIRST_VERSION_WITH_OPTIONAL_CACHE = 3;
+
+  /** Earlier versions belong to a cluster whose records are in pages. */
+  private static final int FIRST_CONVERTED_VERSION = 4;
 
   /** What the process does. */
   public enum Role {
@@ -77,9 +81,22 @@ public record GatewayConfig(
   /** Reads the configuration of a bundle. All paths in the result are absolute. */
   public static GatewayConfig load(Path bundleDirectory) {
     Path file = bundleDirectory.resolve(FILE_NAME);
+    // Without this key, such a bundle would count as unconverted, and an abort would delete its
+    // data.
+    if (Json.readFile(file, JsonNode.class).path("shard_settings").has("engine")) {
+      throw new ConfigException(
+          file
+              + " has the setting 'engine', so a development build wrote it; do not edit it, but"
+              + " export the records with that build, and import them into a new cluster");
+    }
     GatewayConfig config = Json.readFile(file, GatewayConfig.class);
     ConfigFiles.checkFormatVersion(file, config.formatVersion(), FORMAT_VERSION);
     return config;
+  }
+
+  /** Returns whether the bundle is that of a cluster of releases 0.1.0 to 0.4.0. */
+  public boolean needsConversion() {
+    return formatVersion < FIRST_CONVERTED_VERSION;
   }
 
   /** Reads, at each call, how to connect to the POSTGRESQL member {@code memberName}. */

@@ -21,9 +21,6 @@ public final class LinearHashTable<N extends LinearHashTable.Node<N>> {
   private int bucketCount = BLOCK_BUCKETS;
   private int size;
 
-  /** Keeps the compiler from removing the loads of {@link #prefetchKey}. */
-  long prefetchSum;
-
   /** An element of at most one table. */
   public abstract static class Node<N extends Node<N>> {
     final long key;
@@ -58,15 +55,6 @@ public final class LinearHashTable<N extends LinearHashTable.Node<N>> {
       node = node.next;
     }
     return node;
-  }
-
-  /**
-   * Loads the bucket of {@code key} and its first node into the processor's cache. The cache misses
-   * of consecutive calls overlap.
-   */
-  public void prefetchKey(long key) {
-    N head = getHead(computeBucket(key));
-    prefetchSum += head == null ? 0 : head.key;
   }
 
   /** Adds {@code node}, which must be absent. */

@@ -216,7 +216,7 @@ public record Membership(
 
     /** Returns the size of a replica set under the setting {@code data_pieces}. */
     public int getReplicaCount(int dataPieces) {
-      return this == NATIVE ? dataPieces + ShardSettings.PARITY_PIECES : 1;
+      return this == NATIVE ? dataPieces + Redundancy.PARITY_PIECES : 1;
     }
   }
 }

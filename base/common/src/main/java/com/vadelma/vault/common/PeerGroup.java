@@ -48,18 +48,6 @@ public record PeerGroup(List<StorageMember> nodes) {
   }
 
   /**
-   * Returns the eligible groups in which a new striped extent can have a write quorum of nodes that
-   * meet {@code condition}.
-   */
-  public static List<PeerGroup> listGroupsWithQuorum(
-      List<StorageMember> activeNodes, Predicate<StorageMember> condition) {
-    int width = Redundancy.forStripes(activeNodes).width();
-    return listEligibleGroups(activeNodes).stream()
-        .filter(group -> group.hasWriteQuorum(width, condition))
-        .toList();
-  }
-
-  /**
    * Returns whether the nodes that meet {@code condition} can be a write quorum. An extent takes a
    * second node of a machine only for each machine that the group lacks.
    */

@@ -16,7 +16,10 @@ public record PostgresqlConnection(
     String password,
     @Nullable Long capacityMib,
     @Nullable Boolean replicatedStorage) {
-  /** Allows for indexes, the sweep's reserve, and a partition that empties while the next fills. */
+  /**
+   * Allows for indexes, the reserve for refreshes, and a partition that empties while the next
+   * fills.
+   */
   private static final int CAPACITY_BYTES_PER_SHARE_BYTE = 3;
 
   /** Returns the bytes of shares from which stores are refused; infinity without a capacity. */

@@ -1,5 +1,6 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param capacityBytes the most disk space that the node uses; 0 for the whole file system
  * @param reserveBytes the least free space below which the node reports low space
  * @param erasureTimeoutSeconds the time within which the bytes of a deleted extent are overwritten
- * @param repairBytesPerSecond the limit on reads for its peers' repairs, or null for the default
  */
+@JsonIgnoreProperties("repair_bytes_per_second") // A key of releases 0.2.0 to 0.4.0.
 public record ProviderConfig(
     int formatVersion,
     String clusterId,
@@ -27,8 +28,7 @@ public record ProviderConfig(
     @Nullable Path requestLog,
     long capacityBytes,
     long reserveBytes,
-    long erasureTimeoutSeconds,
-    @Nullable Long repairBytesPerSecond) {
+    long erasureTimeoutSeconds) {
   public static final int FORMAT_VERSION = 1;
   public static final String FILE_NAME = "provider.json";
   private static final long MAX_ERASURE_TIMEOUT_SECONDS = 600;
@@ -38,10 +38,6 @@ public record ProviderConfig(
       throw new IllegalArgumentException(
           "set capacity_bytes and reserve_bytes to 0 or more, and erasure_timeout_seconds to 1 or"
               + " more");
-    }
-    if (repairBytesPerSecond != null && repairBytesPerSecond < 1) {
-      throw new IllegalArgumentException(
-          "repair_bytes_per_second is " + repairBytesPerSecond + "; set it to 1 or more");
     }
   }
 
@@ -54,7 +50,7 @@ public record ProviderConfig(
   }
 
   /**
-   * A node gets at most a quarter of the erasure deadline, since the sweep starts at half of it.
+   * A node gets at most a quarter of the erasure deadline, since a refresh starts at half of it.
    */
   public static long computeErasureTimeoutSeconds(long erasureDeadlineSeconds) {
     return Math.clamp(erasureDeadlineSeconds / 4, 1, MAX_ERASURE_TIMEOUT_SECONDS);

@@ -2,7 +2,6 @@ package com.vadelma.vault.common;
 
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,17 +16,17 @@ import java.util.stream.Collectors;
  * @param width the data pieces of a stripe, or 1 for whole copies
  */
 public record Redundancy(int width, int nodeCount) {
-  public static final int MAX_WIDTH = 8;
+  /** Wider stripes would double the gets of a round. */
+  public static final int MAX_WIDTH = 4;
 
-  /** The oblivious engine's limit. Wider stripes would double the gets of a round. */
-  public static final int MAX_ARRAY_WIDTH = 4;
+  public static final int PARITY_PIECES = 2;
 
   /**
-   * The stripe width by least number of machines. Each step but that to width 4 leaves a spare
-   * machine; see journal/stripes.md.
+   * The stripe width by least number of machines. The step to width 2 leaves a spare machine; see
+   * journal/stripes.md.
    */
   private static final NavigableMap<Long, Integer> WIDTHS =
-      new TreeMap<>(Map.of(0L, 1, 5L, 2, 6L, 4, 11L, MAX_WIDTH));
+      new TreeMap<>(Map.of(0L, 1, 5L, 2, 6L, MAX_WIDTH));
 
   /** Returns the redundancy of whole copies on nodes of {@code kind}. */
   public static Redundancy forCopies(StorageKind kind) {
@@ -39,20 +38,14 @@ public record Redundancy(int width, int nodeCount) {
    * extent stays within one {@link PeerGroup}, so the eligible one with the fewest machines
    * decides.
    */
-  public static Redundancy forStripes(List<StorageMember> activeNodes, Engine engine) {
+  public static Redundancy forStripes(List<StorageMember> activeNodes) {
     List<PeerGroup> groups = PeerGroup.listEligibleGroups(activeNodes);
     StorageKind kind = groups.isEmpty() ? StorageKind.NATIVE : groups.getFirst().getKind();
     long machineCount =
         groups.stream().mapToInt(group -> PeerGroup.countMachines(group.nodes())).min().orElse(0);
     boolean isNative = groups.stream().allMatch(group -> group.getKind() == StorageKind.NATIVE);
-    int maxWidth = engine == Engine.OBLIVIOUS ? MAX_ARRAY_WIDTH : MAX_WIDTH;
-    int width = isNative ? Math.min(maxWidth, WIDTHS.floorEntry(machineCount).getValue()) : 1;
+    int width = isNative ? WIDTHS.floorEntry(machineCount).getValue() : 1;
     return new Redundancy(width, kind.getReplicaCount(width));
-  }
-
-  /** Returns {@link #forStripes(List, Engine)} for the paged engine. */
-  public static Redundancy forStripes(List<StorageMember> activeNodes) {
-    return forStripes(activeNodes, Engine.PAGED);
   }
 
   /** Returns whether an extent on {@code activeNodes} has several copies on one machine. */

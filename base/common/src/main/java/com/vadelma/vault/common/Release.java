@@ -22,10 +22,7 @@ public final class Release {
   /** The only release that neither records nor reports its version. */
   public static final String FIRST_VERSION = "0.1.0";
 
-  /** The releases that lack the formats and requests of 0.4.0. */
-  public static final Set<String> VERSIONS_BEFORE_0_4 = Set.of(FIRST_VERSION, "0.2.0", "0.3.0");
-
-  /** The releases that ignore zones and learners, and so would count other majorities. */
+  /** The releases whose data needs a conversion, and whose nodes cannot store arrays. */
   public static final Set<String> VERSIONS_BEFORE_0_5 =
       Set.of(FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0");
 

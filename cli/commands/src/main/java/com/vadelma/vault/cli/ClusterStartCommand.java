@@ -36,7 +36,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "Processes that run only the oblivious engine's jobs (default: 0).")
+      description = "Processes that run only the engine's jobs (default: 0).")
   private @Nullable Integer workerCount;
 
   @Option(
@@ -50,15 +50,15 @@ final class ClusterStartCommand implements Callable<Integer> {
       names = "--nodes-per-provider",
       paramLabel = "N",
       description =
-          "Nodes in each of the four providers (default: 6). 3 give three copies, 6 give 4+2"
-              + " stripes and 11 give 8+2.")
+          "Nodes in each of the four providers (default: 6). 3 give three copies, and 6 give"
+              + " 4+2 stripes.")
   private @Nullable Integer nodesPerProvider;
 
   @Option(
       names = "--cache-mib",
       paramLabel = "MIB",
       description =
-          "Cache and shuffle pools of each gateway (default: 5%% of the shards that it leads, and"
+          "Cache of each gateway (default: 5%% of the shards that it leads, and"
               + " at least 256).")
   private @Nullable Integer cacheMib;
 
@@ -89,8 +89,8 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   @Option(
       names = "--space-factor",
-      paramLabel = "FACTOR",
-      description = "Limit of stored pages, as a multiple of live pages (default: 2).")
+      hidden = true,
+      description = "An option of earlier releases, which has no effect.")
   private @Nullable BigDecimal spaceFactor;
 
   @Option(
@@ -133,14 +133,14 @@ final class ClusterStartCommand implements Callable<Integer> {
                 provider, Json.readFile(file, PostgresqlConnection.class)));
     var overrides = new SettingsOverrides(settings);
     if (Deployment.exists(directory.directory)) {
-      LocalConversion.convertIfRequested(directory.directory, options, overrides, conversionFlags);
+      LocalConversion.convertIfNeeded(directory.directory, options, overrides, conversionFlags);
     }
     LocalCluster cluster =
         LocalCluster.open(directory.directory, options.overrideSettings(overrides));
+    ConversionProgress.printRemovedSettings(cluster.getDeployment());
     List<ClusterFile.Node> outdatedNodes =
         cluster.listOutdatedNodes().stream().map(cluster::getNode).toList();
     if (!outdatedNodes.isEmpty()
-        && cluster.listIncompatibleNodes().isEmpty()
         && cluster.getNodes().stream().allMatch(node -> cluster.isRunning(node.name()))) {
       System.err.printf(
           "Upgrading %d nodes to release %s, one at a time; 'vadelma cluster stop' first is"

@@ -54,6 +54,11 @@ final class ConversionCheck {
       addFinding(Kind.BEFORE, "let the split finish: " + String.join("; ", report.splitSteps()));
     }
     for (ShardReport shard : report.shards()) {
+      if (countBlocks(shard) > ShardCreation.MAX_ADMITTED_BLOCKS) {
+        addFinding(
+            Kind.BEFORE,
+            "split shard %d, which is too large for the new format".formatted(shard.shard()));
+      }
       if (shard.quarantinedPages() > 0) {
         addFinding(
             Kind.BEFORE,
@@ -66,17 +71,10 @@ final class ConversionCheck {
     double writtenBytes = (double) blockCount * WRITTEN_BYTES_PER_BLOCK;
     addFinding(
         Kind.UPGRADE,
-        "then stop all gateways, and run 'vadelma upgrade convert'. It writes about %.1f GB before parity, which takes %d min if the cluster sustains 1 GB/s"
+        "stop all gateways, switch the provider nodes, and run 'vadelma upgrade convert'. It writes about %.1f GB before parity, which takes %d min if the cluster sustains 1 GB/s"
             .formatted(
                 writtenBytes / 1e9,
                 (long) Math.ceil(writtenBytes / REFERENCE_BYTES_PER_SECOND / 60)));
-    List<String> keys = deployment.listPagedSettings();
-    if (!keys.isEmpty()) {
-      addFinding(
-          Kind.AFTER,
-          "the settings %s do not apply to the oblivious engine; you can delete them from %s"
-              .formatted(keys, deployment.getTopologyFile()));
-    }
     return findings;
   }
 

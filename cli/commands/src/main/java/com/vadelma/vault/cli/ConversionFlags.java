@@ -2,10 +2,8 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.migration.converter.ConversionOptions;
-import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The options that let a conversion lose data. */
@@ -33,8 +31,7 @@ final class ConversionFlags {
       throw new ConfigException(
           "--accept-unreadable is " + maxUnreadableCount + "; give a count of 0 or more");
     }
-    ShardSettings settings =
-        overrides.merge(new SettingsOverrides(Map.of("engine", Engine.OBLIVIOUS))).toSettings();
+    ShardSettings settings = overrides.toSettings();
     return new ConversionOptions(
         settings.padFormat(),
         settings.dummyRatio(),

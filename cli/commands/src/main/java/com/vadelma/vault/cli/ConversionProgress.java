@@ -4,7 +4,6 @@ import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.migration.converter.ConversionListener;
 import com.vadelma.vault.migration.converter.ConversionListener.CommitStep;
 import com.vadelma.vault.migration.converter.ConversionListener.ShardStep;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -18,13 +17,10 @@ final class ConversionProgress implements ConversionListener {
 
   private record Line(ShardStep step, long nanos) {}
 
-  static void printPagedSettings(Deployment deployment) {
-    List<String> keys = deployment.listPagedSettings();
-    if (!keys.isEmpty()) {
-      System.err.printf(
-          "The settings %s do not apply to the oblivious engine; you can delete them from %s.%n",
-          keys, deployment.getTopologyFile());
-    }
+  static void printRemovedSettings(Deployment deployment) {
+    deployment
+        .describeRemovedSettings()
+        .ifPresent(text -> System.err.println("Note: " + text + "."));
   }
 
   @Override

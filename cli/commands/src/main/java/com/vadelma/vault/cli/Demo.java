@@ -7,8 +7,6 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
-import com.vadelma.vault.common.GatewayConfig;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.crypto.SlotCipher;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.directory.extents.StoredArray;
@@ -65,10 +63,7 @@ final class Demo {
     }
 
     System.out.println("\n4. What a provider holds: the disk of node " + INSPECTED_NODE + ".");
-    GatewayConfig config = GatewayConfig.load(cluster.getNode("g0").bundleDirectory());
-    showShares(
-        cluster.getDataDirectory(INSPECTED_NODE),
-        config.shardSettings().engine() == Engine.OBLIVIOUS);
+    showShares(cluster.getDataDirectory(INSPECTED_NODE));
     searchFiles(cluster.getDataDirectory(INSPECTED_NODE));
 
     System.out.println("\n5. Killing the rest of provider 0. Requests are refused, never wrong.");
@@ -100,18 +95,17 @@ final class Demo {
     checkStep(Arrays.equals(body.orElse(null), expectedBodies.get(id)), id + " came back wrong");
   }
 
-  private static void showShares(Path dataDirectory, boolean isOblivious) throws IOException {
+  private static void showShares(Path dataDirectory) throws IOException {
     try (var reader = ShareReader.open(dataDirectory)) {
-      // The oblivious engine's log batches and backup have other lengths than its arrays' items.
+      // Log batches and the backup have other lengths than the arrays' items.
       List<StoredShare> shares =
-          reader.listShares().stream()
-              .filter(share -> !isOblivious || share.length() == ITEM_BYTES)
-              .toList();
+          reader.listShares().stream().filter(share -> share.length() == ITEM_BYTES).toList();
       List<Integer> lengths = shares.stream().map(StoredShare::length).distinct().toList();
       checkStep(lengths.size() == 1, "the shares have the lengths " + lengths);
       System.out.printf(
-          "   %d %s, each of %d bytes, under random-looking labels. Most are unused pads.%n",
-          shares.size(), isOblivious ? "items of 16 shares" : "shares", lengths.getFirst());
+          "   %d items of 16 shares, each of %d bytes, under random-looking labels. Most are unused"
+              + " pads.%n",
+          shares.size(), lengths.getFirst());
       for (StoredShare share : shares.stream().limit(SHOWN_SHARE_COUNT).toList()) {
         byte[] bytes = reader.readShare(share.label()).orElseThrow();
         System.out.printf(

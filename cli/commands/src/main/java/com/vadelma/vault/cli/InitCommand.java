@@ -39,6 +39,7 @@ final class InitCommand implements Callable<Integer> {
         deployment.getDirectory(),
         deployment.getBundleDirectory(""),
         deployment.getClusterFile());
+    ConversionProgress.printRemovedSettings(deployment);
     if (topology.keyring() == null) {
       System.out.printf(
           """

@@ -105,14 +105,14 @@ final class KeysCommand {
       @Mixin ClusterOption cluster)
       throws IOException, InterruptedException {
     printStatus(
-        shouldWait ? retireAfterSweep(cluster) : requestStatus(cluster, "POST", RETIRE_PATH));
+        shouldWait ? retireAfterRefresh(cluster) : requestStatus(cluster, "POST", RETIRE_PATH));
   }
 
   /**
    * Repeats the retirement until one generation is left. Waiting for a status without obstacles
    * would not suffice, because an obstacle can arise just after it.
    */
-  private static KeyStatus retireAfterSweep(ClusterOption cluster)
+  private static KeyStatus retireAfterRefresh(ClusterOption cluster)
       throws IOException, InterruptedException {
     List<String> reported = List.of();
     while (true) {

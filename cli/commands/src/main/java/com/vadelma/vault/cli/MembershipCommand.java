@@ -112,14 +112,7 @@ final class MembershipCommand {
       throws IOException, InterruptedException {
     ApiRequest request =
         ApiRequest.of("POST", "/v1/admin/membership/check").withBody(Json.toBytes(target));
-    try {
-      callUntilAccepted(observer, request, Long.MAX_VALUE, timeout);
-    } catch (VaultException e) {
-      // A gateway before release 0.4.0 checks each step only when it receives that step.
-      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
-        throw e;
-      }
-    }
+    callUntilAccepted(observer, request, Long.MAX_VALUE, timeout);
   }
 
   /** A failure after the first committed step is no refusal, because the membership has changed. */

@@ -1,9 +1,14 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.common.ShardSettings.PadFormat;
+import com.vadelma.vault.gateway.GatewayConversion;
 import com.vadelma.vault.gateway.GatewayRecovery;
 import com.vadelma.vault.gateway.RestoredShard;
 import com.vadelma.vault.gateway.membership.MembershipChange;
+import com.vadelma.vault.migration.converter.ConversionOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,18 +55,56 @@ final class RecoverCommand implements Callable<Integer>, GatewayRecovery.Listene
   private boolean acceptsEmptyShard;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
+    if (listGatewayBundles().stream()
+            .map(GatewayConfig::load)
+            .anyMatch(GatewayConfig::needsConversion)
+        && tryConversion()) {
+      return ExitCode.OK;
+    }
     var options =
         new GatewayRecovery.Options(shards, replacesState, acceptsDamage, acceptsEmptyShard);
-    List<GatewayConfig> configs =
-        bundles.stream()
-            .map(GatewayConfig::load)
-            .filter(config -> config.role() != GatewayConfig.Role.WORKER)
-            .toList();
+    List<GatewayConfig> configs = listGatewayBundles().stream().map(GatewayConfig::load).toList();
     System.err.println("Reading the backups...");
     GatewayRecovery.recoverGateways(configs, options, this);
     System.out.println("Start the gateways once every one of them has been recovered.");
     return ExitCode.OK;
+  }
+
+  private List<Path> listGatewayBundles() {
+    return bundles.stream()
+        .filter(bundle -> GatewayConfig.load(bundle).role() != GatewayConfig.Role.WORKER)
+        .toList();
+  }
+
+  /** Returns false if only the bundles needed it, so that the shards still need a recovery. */
+  private boolean tryConversion() throws IOException, InterruptedException {
+    try (var conversion = new GatewayConversion(listGatewayBundles(), new ConversionProgress())) {
+      if (conversion.adoptCommittedFormat()) {
+        System.err.println(
+            "The bundles were older than the cluster's conversion, and are updated. Run 'vadelma"
+                + " upgrade finish' afterwards.");
+        return false;
+      }
+      if (!shards.isEmpty() || acceptsEmptyShard) {
+        throw new ConfigException(
+            "the backup is that of release 0.4.0 or earlier, which is converted as a whole; omit"
+                + " --shard and --accept-empty-shard, or recover with that release first");
+      }
+      if (!replacesState && conversion.hasRaftState()) {
+        throw new ConfigException(
+            "the data directories have Raft state of release 0.4.0 or earlier; run 'vadelma upgrade"
+                + " convert' to keep it, or add --replace-state if it is outdated");
+      }
+      System.err.println(
+          "Converting the backup of an earlier release. Run this on all gateways' machines at the"
+              + " same time...");
+      conversion.convertCluster(
+          new ConversionOptions(
+              PadFormat.FULL, ShardSettings.DEFAULT_DUMMY_RATIO, true, acceptsDamage, 0));
+    }
+    System.out.println(UpgradeCommand.CONVERTED_MESSAGE);
+    return true;
   }
 
   @Override

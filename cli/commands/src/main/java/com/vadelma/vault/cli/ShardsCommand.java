@@ -2,9 +2,7 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.endpoints.DamageRoutes;
-import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.gateway.membership.ShardSplitter;
 import java.io.IOException;
 import java.util.List;
@@ -34,15 +32,6 @@ final class ShardsCommand {
       @Mixin WaitOption waitOption)
       throws IOException, InterruptedException {
     try (var observer = new ClusterObserver(cluster.readClientConfig())) {
-      // A gateway of release 0.3.0 accepts a split during an upgrade, and the split then stalls.
-      ClusterReport initial = observer.fetchReport();
-      if (shardCount > initial.shards().size()
-          && !initial.gateways().stream().allMatch(ShardsCommand::allowsSplit)) {
-        System.err.println(
-            "vadelma: the split is refused: every gateway must be reachable and run release 0.4.0"
-                + " or later; see 'vadelma status'");
-        return ExitCode.REFUSED;
-      }
       observer
           .getClient()
           .call(
@@ -87,10 +76,5 @@ final class ShardsCommand {
       System.out.printf("Shard %d gave up %d slots.%n", shard, result.slotCount());
       return ExitCode.OK;
     }
-  }
-
-  private static boolean allowsSplit(ClusterReport.GatewayReport gateway) {
-    String version = gateway.version();
-    return version == null ? gateway.drained() : !Release.VERSIONS_BEFORE_0_4.contains(version);
   }
 }

@@ -20,7 +20,6 @@ final class StatusFormat {
 
   static String formatReport(ClusterReport report) {
     var lines = new ArrayList<String>();
-    boolean isOblivious = report.shards().stream().anyMatch(shard -> shard.engine() != null);
     if (!report.zones().isEmpty()) {
       lines.add(
           formatTable(
@@ -42,15 +41,7 @@ final class StatusFormat {
     }
     lines.add(
         formatTable(
-            List.of(
-                "SHARD",
-                "STATE",
-                "LEADER",
-                "REPLICAS",
-                "RECORDS",
-                "BYTES",
-                "REPAIR",
-                isOblivious ? "JOBS" : "SWEEP"),
+            List.of("SHARD", "STATE", "LEADER", "REPLICAS", "RECORDS", "BYTES", "REPAIR", "JOBS"),
             report.shards(),
             StatusFormat::listShardCells));
     lines.add(
@@ -140,7 +131,7 @@ final class StatusFormat {
         shard.recordCount(),
         shard.liveBytes(),
         shard.repairBacklogExtents(),
-        engine == null ? shard.sweepBacklogPages() : engine.unfinishedJobs());
+        engine == null ? 0 : engine.unfinishedJobs());
   }
 
   private static List<Object> listProviderCells(ProviderReport provider, List<NodeReport> all) {

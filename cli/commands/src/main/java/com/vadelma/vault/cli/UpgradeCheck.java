@@ -2,14 +2,12 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.VaultClient;
-import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Release;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.gateway.StorageSurvey;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes;
@@ -131,14 +129,7 @@ final class UpgradeCheck {
         (release, names) ->
             addFinding(
                 Kind.UPGRADE,
-                "provider nodes %s run %s; switch them one at a time, each after 'vadelma safe-to-stop'%s"
-                    .formatted(
-                        names,
-                        release,
-                        release.equals(Release.FIRST_VERSION)
-                            ? ", and before any gateway, because they are too old to take its"
-                                + " writes"
-                            : "")));
+                "provider nodes %s run %s; %s".formatted(names, release, describeSwitch())));
     statesByProvider.forEach(
         (provider, states) ->
             addFinding(
@@ -196,29 +187,21 @@ final class UpgradeCheck {
         (release, names) ->
             addFinding(
                 Kind.UPGRADE,
-                "gateways %s run %s; %s"
-                    .formatted(
-                        names,
-                        release,
-                        release.equals(Release.FIRST_VERSION)
-                            ? "that is too old for a rolling upgrade, so do the steps under 0.2.0"
-                                + " in CHANGELOG.md, and switch them all at once"
-                            : "switch them one at a time, each after 'vadelma safe-to-stop'")));
+                "gateways %s run %s; %s".formatted(names, release, describeSwitch())));
     Integer cacheMib = deployment.readTopology().cacheMib();
     if (cacheMib != null) {
       addFinding(
           Kind.NOTE,
-          "the topology sets cache_mib = %d; without the key, a gateway sizes its cache and shuffle pools by its shards, as the leakage limits assume"
+          "the topology sets cache_mib = %d; without the key, a gateway sizes its cache by its shards"
               .formatted(cacheMib));
     }
-    if (ConfigFiles.readText(deployment.getTopologyFile())
-        .lines()
-        .anyMatch(line -> line.matches("[^#]*" + ShardSettings.REMOVED_KEY + ".*"))) {
-      addFinding(
-          Kind.AFTER,
-          "delete %s from %s; it has no effect"
-              .formatted(ShardSettings.REMOVED_KEY, deployment.getTopologyFile()));
-    }
+    deployment.describeRemovedSettings().ifPresent(text -> addFinding(Kind.AFTER, text));
+  }
+
+  private String describeSwitch() {
+    return deployment.needsConversion()
+        ? "switch them while all gateways are stopped"
+        : "switch them one at a time, each after 'vadelma safe-to-stop'";
   }
 
   private void checkCertificate(String name, @Nullable String expiry) {

@@ -5,7 +5,7 @@ import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Release;
-import com.vadelma.vault.common.ShardSettings.Engine;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.gateway.GatewayConversion;
@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +27,9 @@ import picocli.CommandLine.Parameters;
     name = "upgrade",
     description = "Prepare an upgrade to this release, or convert a cluster's stored data.")
 final class UpgradeCommand {
+  static final String CONVERTED_MESSAGE =
+      "The cluster is converted. Start the gateways, and run 'vadelma upgrade finish'.";
+
   private static final String BUNDLE_DESCRIPTION =
       "The bundle directory of each gateway on this machine.";
 
@@ -45,7 +47,7 @@ final class UpgradeCommand {
               names = "--set",
               paramLabel = "KEY=VALUE",
               description =
-                  "With engine=oblivious, also check the conversion, and state its time and space.")
+                  "The pad_format or dummy_ratio of the conversion, for its time and space.")
           @Nullable Map<String, String> settings)
       throws IOException {
     var overrides = new SettingsOverrides(Objects.requireNonNullElse(settings, Map.of()));
@@ -56,7 +58,7 @@ final class UpgradeCommand {
       var findings =
           new ArrayList<>(
               new UpgradeCheck(deployment, report, observer.getClient()).listFindings());
-      if (deployment.readEngine() == Engine.PAGED && LocalConversion.isRequested(overrides)) {
+      if (deployment.needsConversion()) {
         findings.addAll(new ConversionCheck(deployment, report, overrides).listFindings());
         findings.sort(Comparator.comparing(UpgradeCheck.Finding::kind));
       }
@@ -76,7 +78,7 @@ final class UpgradeCommand {
   @Command(
       name = "convert",
       description = {
-        "Convert a stopped cluster from the paged engine to the oblivious one.",
+        "Convert a stopped cluster of release 0.4.0 or earlier to the format of this one.",
         "Stop all gateways, then run this on each of their machines at the same time. It can be"
             + " interrupted and repeated. See docs/conversion.md."
       })
@@ -86,12 +88,12 @@ final class UpgradeCommand {
       @Option(
               names = "--set",
               paramLabel = "KEY=VALUE",
-              description = "The new engine's pad_format or dummy_ratio.")
+              description = "The cluster's new pad_format or dummy_ratio.")
           @Nullable Map<String, String> settings,
       @Mixin ConversionFlags flags)
       throws IOException, InterruptedException {
     var overrides = new SettingsOverrides(Objects.requireNonNullElse(settings, Map.of()));
-    if (!Set.of("pad_format", "dummy_ratio").containsAll(overrides.values().keySet())) {
+    if (!ShardSettings.CONVERSION_KEYS.containsAll(overrides.values().keySet())) {
       throw new ConfigException(
           "--set has the keys %s; give only pad_format and dummy_ratio"
               .formatted(overrides.values().keySet()));
@@ -99,15 +101,14 @@ final class UpgradeCommand {
     try (var conversion = new GatewayConversion(bundles, new ConversionProgress())) {
       conversion.convertCluster(flags.createOptions(overrides));
     }
-    System.out.println(
-        "The cluster is converted. Start the gateways, and run 'vadelma upgrade finish'.");
+    System.out.println(CONVERTED_MESSAGE);
     return ExitCode.OK;
   }
 
   @Command(
       name = "abort",
       description = {
-        "Delete what an unfinished conversion has written, to keep the paged engine.",
+        "Delete what an unfinished conversion has written, to stay with the earlier release.",
         "Run it like 'upgrade convert'."
       })
   int abortConversion(
@@ -117,7 +118,9 @@ final class UpgradeCommand {
     try (var conversion = new GatewayConversion(bundles, new ConversionProgress())) {
       conversion.abortConversion();
     }
-    System.out.println("The providers hold nothing of the conversion. Start the gateways.");
+    System.out.println(
+        "The providers hold nothing of the conversion. Start the gateways with the earlier"
+            + " release.");
     return ExitCode.OK;
   }
 
@@ -131,8 +134,8 @@ final class UpgradeCommand {
       throws IOException {
     Deployment deployment = directory.openDeployment();
     deployment.recordConversion(Json.readFile(configFile, GatewayConfig.class));
-    ConversionProgress.printPagedSettings(deployment);
-    System.out.println("The bundles in " + deployment.getDirectory() + " name the new engine.");
+    ConversionProgress.printRemovedSettings(deployment);
+    System.out.println("The bundles in " + deployment.getDirectory() + " are converted.");
     return ExitCode.OK;
   }
 }

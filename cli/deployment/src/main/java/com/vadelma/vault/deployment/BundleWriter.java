@@ -1,9 +1,10 @@
 package com.vadelma.vault.deployment;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.vadelma.vault.common.ConfigException;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
@@ -18,6 +19,7 @@ import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.common.ShardSettings;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
@@ -41,6 +43,23 @@ final class BundleWriter {
 
   private static final int MIB_SHIFT = 20;
 
+  /** That of the gateway.json of release 0.4.0. */
+  private static final int UNCONVERTED_FORMAT_VERSION = 3;
+
+  private static final SettingsOverrides EARLIER_DEFAULTS =
+      new SettingsOverrides(
+          Map.of(
+              "space_factor",
+              2,
+              "min_pad_pool_size",
+              1024,
+              "relocation_floor",
+              1000,
+              "pad_pool_fraction",
+              0.25,
+              "forward_writes",
+              0));
+
   private final Deployment deployment;
   private final Topology topology;
   private final DeploymentState state;
@@ -57,12 +76,6 @@ final class BundleWriter {
 
   /** Writes the bundles and returns their description. */
   ClusterFile writeBundles() throws IOException {
-    if (settings.engine() == ShardSettings.Engine.PAGED
-        && topology.gateways().stream().anyMatch(Topology.Gateway::hasWorkerRole)) {
-      throw new ConfigException(
-          "the paged engine has no jobs for workers; remove them, or create the cluster with"
-              + " engine=oblivious");
-    }
     for (var entry : listCertificateHosts().entrySet()) {
       writeTlsFiles(entry.getKey(), entry.getValue());
     }
@@ -163,8 +176,7 @@ final class BundleWriter {
             node.requestLog() == null ? null : Path.of(node.requestLog()),
             capacityMib << MIB_SHIFT,
             requireNonNullElse(node.reserveMib(), defaultReserveMib) << MIB_SHIFT,
-            ProviderConfig.computeErasureTimeoutSeconds(settings.erasureDeadlineSeconds()),
-            node.repairMibPerSecond() == null ? null : node.repairMibPerSecond() << MIB_SHIFT));
+            ProviderConfig.computeErasureTimeoutSeconds(settings.erasureDeadlineSeconds())));
     ProviderConfig config = ProviderConfig.load(bundle);
     return new ClusterFile.Node(
         node.name(),
@@ -200,11 +212,8 @@ final class BundleWriter {
       }
     }
     ObjectNode config = Json.MAPPER.valueToTree(createGatewayConfig(gateway, wrapping));
-    // Without this key, release 0.1.0 would ask for it instead of refusing the format_version.
-    config.withObjectProperty("shard_settings").put(ShardSettings.REMOVED_KEY, 0);
-    if (settings.engine() == ShardSettings.Engine.PAGED) {
-      // A gateway that is not upgraded yet can still start from this bundle.
-      config.withObjectProperty("shard_settings").remove(ShardSettings.ENGINE_KEYS);
+    if (state.needsConversion()) {
+      restoreEarlierFormat(config);
     }
     Json.writeFileDurably(bundle.resolve(GatewayConfig.FILE_NAME), config);
     if (topology.keyring() == null) {
@@ -222,6 +231,21 @@ final class BundleWriter {
         gateway.host(),
         gateway.port(),
         gateway.zone());
+  }
+
+  /** The conversion needs these keys, and until it has run the earlier release does. */
+  private void restoreEarlierFormat(ObjectNode config) {
+    var values = EARLIER_DEFAULTS.merge(topology.resolveSettings()).merge(state.getFixedSettings());
+    ObjectNode tree =
+        config
+            .put("format_version", UNCONVERTED_FORMAT_VERSION)
+            .withObjectProperty("shard_settings");
+    tree.remove(ShardSettings.CONVERSION_KEYS);
+    for (String key : values.listRemovedKeys()) {
+      // Those releases refuse 1E+3 as an integer.
+      var value = (BigDecimal) requireNonNull(values.values().get(key));
+      tree.putRawValue(key, new RawValue(value.stripTrailingZeros().toPlainString()));
+    }
   }
 
   /** Writes {@code committed} into {@code bundle}, unless that has the same or a later version. */

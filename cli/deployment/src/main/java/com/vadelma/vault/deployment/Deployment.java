@@ -11,7 +11,6 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.crypto.Keyring;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -69,7 +69,6 @@ public final class Deployment {
   public static Deployment create(Path directory, Topology topology) throws IOException {
     var deployment = new Deployment(directory);
     new TopologyValidator(deployment.getTopologyFile(), topology).validateTopology();
-    deployment.checkNoLegacySettings(topology.resolveSettings().toSettings());
     DurableFiles.createDirectories(directory);
     if (!listDirectory(directory).isEmpty()) {
       throw new ConfigException(
@@ -233,15 +232,15 @@ public final class Deployment {
         this, () -> new BundleWriter(this, readTopology(), readState()).renewCertificates());
   }
 
-  public Engine readEngine() {
-    return readState().engine();
+  /** Returns whether releases 0.1.0 to 0.4.0 created it, and no conversion is recorded. */
+  public boolean needsConversion() {
+    return readState().needsConversion();
   }
 
-  /** Makes all later bundles name the engine of {@code converted}, a gateway of this cluster. */
+  /** Makes all later bundles have the format of {@code converted}, a gateway of this cluster. */
   public void recordConversion(GatewayConfig converted) throws IOException {
     ShardSettings settings = converted.shardSettings();
-    if (!converted.clusterId().equals(readState().clusterId())
-        || settings.engine() != Engine.OBLIVIOUS) {
+    if (!converted.clusterId().equals(readState().clusterId()) || converted.needsConversion()) {
       throw new ConfigException(
           "the gateway.json of %s is not that of a converted gateway of this cluster; copy the file from a gateway after 'vadelma upgrade convert'"
               .formatted(converted.name()));
@@ -252,7 +251,7 @@ public final class Deployment {
           // Without these keys the topology is valid before and after the change of the state.
           Topology topology = readTopology();
           var values = new TreeMap<String, Object>(topology.resolveSettings().values());
-          values.keySet().removeAll(ShardSettings.ENGINE_KEYS);
+          values.keySet().removeAll(ShardSettings.CONVERSION_KEYS);
           if (settings.dummyRatio() != ShardSettings.DEFAULT_DUMMY_RATIO) {
             values.put("dummy_ratio", settings.dummyRatio());
           }
@@ -260,16 +259,24 @@ public final class Deployment {
             DurableFiles.writeAtomically(
                 getTopologyFile(), topology.withSettings(new SettingsOverrides(values)).toToml());
           }
-          writeStateDurably(readState().withObliviousEngine(settings.padFormat()));
+          writeStateDurably(readState().withConversion(settings.padFormat()));
           return writeBundlesWhileLocked();
         });
   }
 
-  /** Returns the keys of the topology's settings that the oblivious engine ignores. */
-  public List<String> listPagedSettings() {
-    return ShardSettings.PAGED_KEYS.stream()
-        .filter(readTopology().resolveSettings().values()::containsKey)
-        .toList();
+  /** Returns a message if the topology has settings of earlier releases, which have no effect. */
+  public Optional<String> describeRemovedSettings() {
+    var keys = new ArrayList<>(readTopology().resolveSettings().listRemovedKeys());
+    if (ConfigFiles.readText(getTopologyFile())
+        .lines()
+        .anyMatch(line -> line.matches("[^#]*" + Topology.Node.REMOVED_KEY + ".*"))) {
+      keys.add(Topology.Node.REMOVED_KEY);
+    }
+    return keys.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the settings %s no longer apply; you can delete them from %s"
+                .formatted(keys, getTopologyFile()));
   }
 
   public int readInitialShardCount() {
@@ -356,10 +363,9 @@ public final class Deployment {
         new DeploymentState(
             DeploymentState.FORMAT_VERSION,
             clusterId,
-            settings.pageBytes(),
-            settings.padSeedBytes(),
-            settings.dataPieces(),
-            settings.engine(),
+            null,
+            null,
+            null,
             settings.padFormat(),
             topology.resolveShardCount(),
             topology.resolveReplicaCount(),
@@ -367,22 +373,13 @@ public final class Deployment {
             topology.toMembership(nodeNames)));
   }
 
-  private void checkNoLegacySettings(ShardSettings settings) {
-    String fix =
-        "only describes data of release 0.1.0, so a new cluster cannot set it; remove it. ";
-    if (settings.dataPieces() != 1) {
-      throw new ConfigException(
-          getTopologyFile(),
-          "settings.data_pieces",
-          fix + "A provider with 6 or more machines gets erasure coding without a setting");
-    }
-    if (settings.padSeedBytes() != 0) {
-      throw new ConfigException(
-          getTopologyFile(), "settings.pad_seed_bytes", fix + "New pads always have full length");
-    }
-  }
-
   private void checkFixedKeys(Topology topology, DeploymentState state) {
+    if (state.needsConversion()
+        && topology.gateways().stream().anyMatch(Topology.Gateway::hasWorkerRole)) {
+      throw new ConfigException(
+          "a cluster of release 0.4.0 or earlier has no jobs for workers; add them after its"
+              + " conversion");
+    }
     int shardCount = Objects.requireNonNullElse(topology.shards(), state.shardCount());
     checkFixedKey("shards", shardCount, state.shardCount());
     checkAddresses(topology, state.membership());

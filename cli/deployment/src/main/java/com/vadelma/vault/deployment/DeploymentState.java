@@ -1,56 +1,56 @@
 package com.vadelma.vault.deployment;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file {@code authority/deployment.json}: what {@code init} fixed, and what has changed since.
  *
+ * @param pageBytes like the next two, only in the file of an unconverted cluster
+ * @param padFormat null in that file
  * @param storageNodeNames every storage node that ever existed; a node's id is its index plus one
  * @param membership the last one that the cluster is known to have committed. A new gateway starts
  *     from it, because gateways take each other's membership files for committed.
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 record DeploymentState(
     int formatVersion,
     String clusterId,
-    int pageBytes,
-    int padSeedBytes,
-    int dataPieces,
-    Engine engine,
-    PadFormat padFormat,
+    @Nullable Integer pageBytes,
+    @Nullable Integer padSeedBytes,
+    @Nullable Integer dataPieces,
+    @Nullable PadFormat padFormat,
     int shardCount,
     int replicaCount,
     List<String> storageNodeNames,
     Membership membership) {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
-  DeploymentState {
-    // The files of releases 0.1.0 to 0.4.0 lack these keys.
-    engine = Objects.requireNonNullElse(engine, Engine.PAGED);
-    padFormat = Objects.requireNonNullElse(padFormat, PadFormat.FULL);
+  /** Releases 0.2.0 to 0.4.0 read it, so that an unconverted cluster can stay with them. */
+  private static final int UNCONVERTED_VERSION = 2;
+
+  boolean needsConversion() {
+    return padFormat == null;
   }
 
   /** Returns the settings that were fixed at creation. They replace this release's defaults. */
   SettingsOverrides getFixedSettings() {
-    return new SettingsOverrides(
-        Map.of(
-            "page_bytes",
-            pageBytes,
-            "pad_seed_bytes",
-            padSeedBytes,
-            "data_pieces",
-            dataPieces,
-            "engine",
-            engine,
-            "pad_format",
-            padFormat));
+    var values = new HashMap<String, Object>();
+    BiConsumer<String, @Nullable Object> putIfPresent =
+        (key, value) -> values.compute(key, (_, _) -> value);
+    putIfPresent.accept("page_bytes", pageBytes);
+    putIfPresent.accept("pad_seed_bytes", padSeedBytes);
+    putIfPresent.accept("data_pieces", dataPieces);
+    putIfPresent.accept("pad_format", padFormat);
+    return new SettingsOverrides(values);
   }
 
   /**
@@ -72,14 +72,13 @@ record DeploymentState(
     return withMembers(names, committed);
   }
 
-  DeploymentState withObliviousEngine(PadFormat newPadFormat) {
+  DeploymentState withConversion(PadFormat newPadFormat) {
     return new DeploymentState(
         FORMAT_VERSION,
         clusterId,
-        pageBytes,
-        padSeedBytes,
-        dataPieces,
-        Engine.OBLIVIOUS,
+        null,
+        null,
+        null,
         newPadFormat,
         shardCount,
         replicaCount,
@@ -89,12 +88,11 @@ record DeploymentState(
 
   DeploymentState withMembers(List<String> newNodeNames, Membership newMembership) {
     return new DeploymentState(
-        FORMAT_VERSION,
+        needsConversion() ? UNCONVERTED_VERSION : FORMAT_VERSION,
         clusterId,
         pageBytes,
         padSeedBytes,
         dataPieces,
-        engine,
         padFormat,
         shardCount,
         replicaCount,

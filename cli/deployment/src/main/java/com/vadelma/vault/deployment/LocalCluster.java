@@ -7,7 +7,6 @@ import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.FreePorts;
-import com.vadelma.vault.common.Release;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -153,20 +152,12 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the names of the running nodes beside which no node of this release can run. */
-  public List<String> listIncompatibleNodes() {
-    return listNodeNames().stream()
-        .filter(name -> getProcess(name).isRunningFirstRelease())
-        .toList();
-  }
-
   /** Throws ConfigException unless single nodes can start beside those that run. */
   public void checkNoIncompatibleNodes() {
-    List<String> names = listIncompatibleNodes();
-    if (!names.isEmpty()) {
+    if (deployment.needsConversion()) {
       throw new ConfigException(
-          "nodes %s run release %s; upgrade all of them with 'vadelma cluster start --dir %s'"
-              .formatted(names, Release.FIRST_VERSION, deployment.getDirectory()));
+          "the cluster has the data of release 0.4.0 or earlier; convert it with 'vadelma cluster start --dir %s'"
+              .formatted(deployment.getDirectory()));
     }
   }
 

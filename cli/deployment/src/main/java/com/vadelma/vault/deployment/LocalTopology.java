@@ -54,20 +54,7 @@ public final class LocalTopology {
   public static Topology.Node createNode(String name, int provider, int port) {
     String dataDirectory = "../../data/" + name;
     return new Topology.Node(
-        name,
-        provider,
-        HOST,
-        port,
-        null,
-        name,
-        null,
-        dataDirectory,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null);
+        name, provider, HOST, port, null, name, null, dataDirectory, null, null, null, null, null);
   }
 
   static Topology createTopology(LocalClusterOptions options) throws IOException {
@@ -186,7 +173,6 @@ public final class LocalTopology {
         requestLog,
         options.providerCapacityMib != null ? options.providerCapacityMib : node.capacityMib(),
         node.reserveMib(),
-        node.repairMibPerSecond(),
         node.postgresql(),
         node.draining());
   }
@@ -197,20 +183,7 @@ public final class LocalTopology {
     String host = Objects.requireNonNullElse(address.getHost(), HOST);
     int port = address.getPort() < 0 ? POSTGRESQL_PORT : address.getPort();
     return new Topology.Node(
-        name,
-        provider,
-        host,
-        port,
-        null,
-        name,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        connection,
-        null);
+        name, provider, host, port, null, name, null, null, null, null, null, connection, null);
   }
 
   private static int checkCount(String option, @Nullable Integer requested) {

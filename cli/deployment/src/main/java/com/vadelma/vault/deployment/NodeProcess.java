@@ -103,11 +103,6 @@ final class NodeProcess {
             && ConfigFiles.readText(releaseFile).equals(Release.VERSION));
   }
 
-  /** Release 0.1.0 wrote no release file. Its gateways refuse those of later releases. */
-  boolean isRunningFirstRelease() {
-    return findPid().isPresent() && !Files.exists(releaseFile);
-  }
-
   /** Sends the signal {@code signalName}, such as "TERM", if the process runs. */
   void sendSignal(String signalName) throws IOException {
     OptionalLong pid = findPid();

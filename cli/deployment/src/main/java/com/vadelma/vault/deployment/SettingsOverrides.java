@@ -3,10 +3,8 @@ package com.vadelma.vault.deployment;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.type.TypeReference;
-import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import java.math.BigDecimal;
 import java.util.List;
@@ -22,35 +20,18 @@ public record SettingsOverrides(@JsonValue Map<String, ?> values) {
   public static final SettingsOverrides NONE = new SettingsOverrides(Map.of());
 
   private static final Map<String, List<?>> CHOICES =
-      Map.of("engine", List.of(Engine.values()), "pad_format", List.of(PadFormat.values()));
+      Map.of("pad_format", List.of(PadFormat.values()));
   private static final Map<String, Double> MINIMUMS =
-      Map.of(
-          "page_bytes",
-          512.0,
-          "space_factor",
-          1.5,
-          "erasure_deadline_seconds",
-          1.0,
-          "dummy_ratio",
-          0.25);
+      Map.of("erasure_deadline_seconds", 1.0, "dummy_ratio", 0.25);
+
   private static final Map<String, Double> MAXIMUMS =
-      Map.of(
-          "page_bytes",
-          32_768.0,
-          "space_factor",
-          1000.0,
-          "round_delay_micros",
-          500_000.0,
-          "pad_pool_fraction",
-          0.4,
-          "dummy_ratio",
-          4.0);
+      Map.of("round_delay_micros", 500_000.0, "dummy_ratio", 4.0);
 
   /** Throws IllegalArgumentException for an unknown key or a value out of range. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public SettingsOverrides {
     var parsed = new TreeMap<String, Object>(values);
-    parsed.remove(ShardSettings.REMOVED_KEY);
+
     parsed.replaceAll((key, value) -> parseValue(key, String.valueOf(value)));
     values = parsed;
   }
@@ -60,6 +41,18 @@ public record SettingsOverrides(@JsonValue Map<String, ?> values) {
     return new SettingsOverrides(toMap(settings));
   }
 
+  /** Returns the keys that earlier releases had, and that have no effect. */
+  public List<String> listRemovedKeys() {
+    return ShardSettings.REMOVED_KEYS.stream().filter(values::containsKey).toList();
+  }
+
+  /** Returns these overrides without {@code keys}. */
+  public SettingsOverrides removeKeys(List<String> keys) {
+    var remaining = new TreeMap<String, Object>(values);
+    remaining.keySet().removeAll(keys);
+    return new SettingsOverrides(remaining);
+  }
+
   /** Returns these overrides with {@code newer} on top. */
   public SettingsOverrides merge(SettingsOverrides newer) {
     var merged = new TreeMap<String, Object>(values);
@@ -67,22 +60,14 @@ public record SettingsOverrides(@JsonValue Map<String, ?> values) {
     return new SettingsOverrides(merged);
   }
 
-  /** Throws IllegalArgumentException for values that {@link ShardSettings} refuses. */
   public ShardSettings toSettings() {
-    try {
-      return Json.MAPPER.convertValue(
-          of(ShardSettings.DEFAULT).merge(this).values, ShardSettings.class);
-    } catch (IllegalArgumentException e) {
-      throw e.getCause() instanceof ValueInstantiationException wrapper
-              && wrapper.getCause() instanceof IllegalArgumentException refusal
-          ? refusal
-          : e;
-    }
+    return Json.MAPPER.convertValue(
+        of(ShardSettings.DEFAULT).merge(this).values, ShardSettings.class);
   }
 
   private static Object parseValue(String key, String text) {
     Map<String, Object> defaults = toMap(ShardSettings.DEFAULT);
-    if (!defaults.containsKey(key)) {
+    if (!defaults.containsKey(key) && !ShardSettings.REMOVED_KEYS.contains(key)) {
       throw new IllegalArgumentException(
           "the setting '" + key + "' is unknown; use one of " + defaults.keySet());
     }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.deployment;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -106,6 +107,7 @@ public record Topology(
   }
 
   /** A storage node: a provider process, or a PostgreSQL server if {@code postgresql} is set. */
+  @JsonIgnoreProperties(Node.REMOVED_KEY)
   public record Node(
       String name,
       int provider,
@@ -118,9 +120,11 @@ public record Topology(
       @Nullable String requestLog,
       @Nullable Long capacityMib,
       @Nullable Long reserveMib,
-      @Nullable Long repairMibPerSecond,
       @Nullable PostgresqlConnection postgresql,
       @Nullable Boolean draining) {
+    /** A key of releases 0.2.0 to 0.4.0, which has no effect. */
+    static final String REMOVED_KEY = "repair_mib_per_second";
+
     StorageMember toMember(int id) {
       return new StorageMember(
           id,

@@ -126,11 +126,6 @@ final class TopologyValidator {
         prefix + "capacity_mib", Objects.requireNonNullElse(node.capacityMib(), 0L), 0, 1L << 40);
     checkRange(
         prefix + "reserve_mib", Objects.requireNonNullElse(node.reserveMib(), 0L), 0, 1L << 40);
-    checkRange(
-        prefix + "repair_mib_per_second",
-        Objects.requireNonNullElse(node.repairMibPerSecond(), 1L),
-        1,
-        1L << 20);
     int provider =
         providersByOperator.computeIfAbsent(node.resolveOperator(), _ -> node.provider());
     checkCondition(

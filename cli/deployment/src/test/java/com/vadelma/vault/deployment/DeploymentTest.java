@@ -14,16 +14,13 @@ import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.Release;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -32,8 +29,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class DeploymentTest {
   private final Topology topology = Topology.read(TopologyTest.EXAMPLE_FILE);
@@ -298,21 +293,6 @@ class DeploymentTest {
   }
 
   @Test
-  void dataPiecesCannotChange() {
-    var nodes = new ArrayList<>(topology.nodes());
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      nodes.add(LocalTopology.createNode("added-" + provider, provider, 7100 + provider));
-    }
-    var options =
-        new LocalClusterOptions()
-            .overrideSettings(new SettingsOverrides(Map.of("data_pieces", BigDecimal.TWO)));
-    Topology coded =
-        LocalTopology.updateTopology(topology.withMembers(topology.gateways(), nodes), options);
-    assertThatThrownBy(() -> deployment.replaceTopology(coded))
-        .hasMessageContainingAll("'settings.data_pieces'", "set it to 1");
-  }
-
-  @Test
   void upgradedDeploymentKeepsTheFixedSettingsThatItsTopologyOmits() throws IOException {
     Path stateFile = deployment.getAuthorityFile("deployment.json");
     Json.writeFileDurably(
@@ -321,27 +301,19 @@ class DeploymentTest {
             .put("format_version", 1)
             .put("page_bytes", 4608)
             .put("pad_seed_bytes", 32)
-            .put("data_pieces", 4));
+            .put("data_pieces", 4)
+            .without("pad_format"));
     Files.delete(deployment.getDirectory().resolve(Release.FILE_NAME));
 
     addNode("added");
 
-    ShardSettings settings =
-        GatewayConfig.load(deployment.getBundleDirectory("g0")).shardSettings();
-    assertThat(List.of(settings.pageBytes(), settings.padSeedBytes(), settings.dataPieces()))
+    Path configFile = deployment.getBundleDirectory("g0").resolve(GatewayConfig.FILE_NAME);
+    var settings = Json.readFile(configFile, ObjectNode.class).path("shard_settings");
+    assertThat(List.of("page_bytes", "pad_seed_bytes", "data_pieces"))
+        .extracting(key -> settings.path(key).asInt())
         .containsExactly(4608, 32, 4);
     assertThat(Json.readFile(stateFile, DeploymentState.class).formatVersion()).isEqualTo(2);
     assertThat(deployment.getDirectory().resolve(Release.FILE_NAME)).hasContent(Release.VERSION);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"data_pieces, 4", "pad_seed_bytes, 32"})
-  void newClusterRefusesASettingOfTheFirstRelease(String key, BigDecimal value) {
-    var options =
-        new LocalClusterOptions().overrideSettings(new SettingsOverrides(Map.of(key, value)));
-    assertThatThrownBy(() -> LocalCluster.open(directory.resolve("new"), options))
-        .hasMessageContainingAll("'settings." + key + "'", "a new cluster cannot set it");
-    assertThat(directory.resolve("new")).doesNotExist();
   }
 
   @Test

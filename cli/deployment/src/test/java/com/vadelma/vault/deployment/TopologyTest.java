@@ -25,17 +25,13 @@ class TopologyTest {
   @Test
   void commentedSettingsOfTheExampleAreTheDefaults() throws IOException {
     String text =
-        Files.readString(EXAMPLE_FILE)
-            .replaceAll("(?m)^#(\\w+ = [0-9]|engine =|pad_format =)", "$1");
+        Files.readString(EXAMPLE_FILE).replaceAll("(?m)^#(\\w+ = [0-9]|pad_format =)", "$1");
     Topology explicit = readTopology(text);
     Topology implicit = Topology.read(EXAMPLE_FILE);
 
     assertThat(explicit.resolveSettings().toSettings()).isEqualTo(ShardSettings.DEFAULT);
     assertThat(explicit.resolveSettings().values())
-        .containsOnlyKeys(
-            SettingsOverrides.of(ShardSettings.DEFAULT).values().keySet().stream()
-                .filter(key -> !key.matches("data_pieces|pad_seed_bytes"))
-                .toList());
+        .containsOnlyKeys(SettingsOverrides.of(ShardSettings.DEFAULT).values().keySet());
     assertThat(explicit.shards()).isEqualTo(implicit.resolveShardCount());
     assertThat(implicit.cacheMib()).isNull();
     assertThat(explicit.certificateDays()).isEqualTo(implicit.resolveCertificateDays());
@@ -50,7 +46,7 @@ class TopologyTest {
   @Test
   void removedSettingInATopologyOrABundleHasNoEffect(@TempDir Path bundle) throws IOException {
     String text =
-        Files.readString(EXAMPLE_FILE).replace("#relocation_floor = 1000", "forward_writes = 1");
+        Files.readString(EXAMPLE_FILE).replace("#dummy_ratio = 1.5", "forward_writes = 1");
     assertThat(text).contains("forward_writes");
     assertThat(readTopology(text).resolveSettings().toSettings()).isEqualTo(ShardSettings.DEFAULT);
 
@@ -89,16 +85,13 @@ class TopologyTest {
           provider = 3|provider = 4|nodes[21].provider|from 0 to 3
           '#replicas = 3'|replicas = 5|gateways|list at least 5
           '#cache_mib = 1024'|cache_mb = 1|cache_mb|use one of [cache_mib,
-          '#space_factor = 2'|space_factor = 1|settings|from 1.5 to
-          '#space_factor = 2'|space_factor = "2,5"|settings|set it to a number
-          '#space_factor = 2'|space_factor = true|settings|set it to a number
-          '#space_factor = 2'|space_factor = ""|settings|set it to a number
-          '#relocation_floor = 1000'|data_pieces = 0|settings|from 1 to 4
-          '#space_factor = 2'|space_factor = "two"|settings|is two; set it to a number
-          '#space_factor = 2'|dummy_ratio = 0|settings|from 0.25 to 4
-          '#space_factor = 2'|engine = "fast"|settings|one of [paged, oblivious]
-          '#space_factor = 2'|pad_format = "seed"|settings|needs the oblivious engine
-          '#space_factor = 2'|space = 2|settings|is unknown; use one of
+          '#dummy_ratio = 1.5'|dummy_ratio = "2,5"|settings|set it to a number
+          '#dummy_ratio = 1.5'|dummy_ratio = true|settings|set it to a number
+          '#dummy_ratio = 1.5'|dummy_ratio = ""|settings|set it to a number
+          '#dummy_ratio = 1.5'|dummy_ratio = "two"|settings|is two; set it to a number
+          '#dummy_ratio = 1.5'|dummy_ratio = 0|settings|from 0.25 to 4
+          '#dummy_ratio = 1.5'|pad_format = "half"|settings|one of [full, seed]
+          '#dummy_ratio = 1.5'|space = 2|settings|is unknown; use one of
           '#operator = "provider-0"'|operator = "provider-1"|nodes[7].operator|also runs provider 0
           '#[keyring]'|[keyring]|keyring|set either passphrase_file
           """)

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,15 +54,13 @@ class WorkerTopologyTest {
   }
 
   @Test
-  void pagedClusterRefusesWorkersAndLeavesNoDirectory() {
-    var options =
-        new LocalClusterOptions()
-            .setWorkerCount(1)
-            .overrideSettings(new SettingsOverrides(Map.of("engine", "paged")));
+  void unconvertedClusterRefusesWorkers() throws IOException {
+    Path cluster = directory.resolve("cluster");
+    Deployment deployment =
+        LocalCluster.open(cluster, new LocalClusterOptions().setWorkerCount(1)).getDeployment();
 
-    assertThatThrownBy(() -> LocalCluster.open(directory.resolve("cluster"), options))
+    assertThatThrownBy(() -> EngineSettingsTest.restoreEarlierFormat(deployment))
         .isInstanceOf(ConfigException.class)
-        .hasMessageContaining("engine=oblivious");
-    assertThat(Deployment.exists(directory.resolve("cluster"))).isFalse();
+        .hasMessageContaining("after its conversion");
   }
 }

@@ -17,7 +17,7 @@ import javax.crypto.spec.SecretKeySpec;
  * The secrets of a cluster. Immutable.
  *
  * <p>The index secret keys record tags and extent names and never changes. Each generation's secret
- * keys pages, labels and pad seeds. Working keys are derived with HKDF-SHA256.
+ * keys slots, labels and pad seeds. Working keys are derived with HKDF-SHA256.
  *
  * <p>A new generation is <em>pending</em>, and seals nothing, until it is activated. That lets the
  * operator save it first. Format version 2 means that the last generation is pending.
@@ -84,7 +84,7 @@ public final class Keyring {
     return output.array();
   }
 
-  /** Returns the generation that seals new pages. */
+  /** Returns the generation that seals new data. */
   public int getCurrentGeneration() {
     return isPending ? generations.headMap(generations.lastKey()).lastKey() : generations.lastKey();
   }

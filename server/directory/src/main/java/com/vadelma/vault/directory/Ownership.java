@@ -63,7 +63,7 @@ public final class Ownership {
         .toList();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return !isActivated && states.isEmpty();
   }
 

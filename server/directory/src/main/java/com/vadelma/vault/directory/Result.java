@@ -14,7 +14,7 @@ public record Result(Status status, long version, boolean repeated, long previou
   /** Stored in snapshots by ordinal: append only. */
   public enum Status {
     APPLIED,
-    /** The command names a page or an extent that cannot take it. Nothing changed. */
+    /** The command names a block or an extent that cannot take it. Nothing changed. */
     REJECTED,
     CREATED,
     REPLACED,
@@ -33,7 +33,7 @@ public record Result(Status status, long version, boolean repeated, long previou
         && (status == Status.CREATED || status == Status.REPLACED || status == Status.DELETED);
   }
 
-  static Result of(boolean applied) {
+  public static Result of(boolean applied) {
     return applied ? APPLIED : REJECTED;
   }
 }

@@ -429,8 +429,6 @@ final class Leader implements RecordImporter {
         cause,
         storage.getUnreachableProviders(),
         dataPath == null ? 0 : dataPath.countReadyLogCells(),
-        0,
-        0,
         storage.countDegradedExtents(),
         backup.countBacklog(),
         nodes.stream()

@@ -40,7 +40,7 @@ public final class LeaderWarmUp {
 
   /** With full pads, the providers would take over 600 MB of the heap. */
   private static final ShardSettings SETTINGS =
-      ShardSettings.DEFAULT.withObliviousEngine(ShardSettings.PadFormat.SEED);
+      ShardSettings.DEFAULT.withPads(ShardSettings.PadFormat.SEED);
 
   private static final int TERM_COUNT = 5;
   private static final int OPERATIONS_PER_TERM = 5000;

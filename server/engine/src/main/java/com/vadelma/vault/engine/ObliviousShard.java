@@ -151,7 +151,7 @@ public final class ObliviousShard implements Shard {
         countUnreadableBlocks() + (int) directory.getPlaceholderCount(),
         findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
-            0, countStripedExtents(), MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
+            countStripedExtents(), MILLISECONDS.toSeconds(directory.getOldestExtentAgeMillis())),
         leader != null && leader.getSplitService().mayHoldMovedRecords()
             ? null
             : new ShardStatus.ExtentRange(

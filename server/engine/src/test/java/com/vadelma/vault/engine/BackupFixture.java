@@ -50,14 +50,8 @@ final class BackupFixture {
   static ShardSettings createSettings(long erasureDeadlineSeconds, long nodeReplacementSeconds) {
     ShardSettings defaults = ShardSettings.DEFAULT;
     return new ShardSettings(
-            defaults.pageBytes(),
-            defaults.spaceFactor(),
-            defaults.roundDelayMicros(),
-            erasureDeadlineSeconds,
-            nodeReplacementSeconds,
-            defaults.minPadPoolSize(),
-            defaults.minShufflePoolSize())
-        .withObliviousEngine(PadFormat.SEED);
+            defaults.roundDelayMicros(), erasureDeadlineSeconds, nodeReplacementSeconds)
+        .withPads(PadFormat.SEED);
   }
 
   static Operation.Delete createDelete(int id) {

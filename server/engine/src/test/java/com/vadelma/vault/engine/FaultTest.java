@@ -64,7 +64,7 @@ class FaultTest {
   @ParameterizedTest
   @EnumSource(names = {"REFUSING", "SILENT"})
   void serviceContinuesWithTwoNodesDownAndASpare(MemoryNode.Link link) {
-    var fixture = new ShardFixture(ShardSettings.DEFAULT.withObliviousEngine(PadFormat.SEED), 7, 1);
+    var fixture = new ShardFixture(ShardSettings.DEFAULT.withPads(PadFormat.SEED), 7, 1);
     fixture.storeRecords(0, 3000, 1);
 
     for (int provider = 0; provider < 4; provider++) {

@@ -14,6 +14,7 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.storage.memory.MemoryNode;
 import com.vadelma.vault.storage.memory.MemoryNode.Link;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,8 +129,7 @@ class FaultyNodeTest {
   @Test
   void unreadableSlotDelaysOnlyItsOwnArrayInADrainAndOnlyUntilItIsAbandoned() {
     int nodeId = loadShard().getFirst();
-    StoredArray damaged =
-        Collections.max(listClosingArrays(), Comparator.comparingInt(StoredArray::slotCount));
+    StoredArray damaged = findLargestClosingArray();
     var forger = new SlotForger(fixture);
     IntStream.range(0, damaged.slotCount())
         .forEach(rank -> forger.forgeSlot(SlotId.forArray(damaged, rank)));
@@ -148,6 +148,22 @@ class FaultyNodeTest {
     assertThat(fixture.executeAll(IntStream.range(0, 300).mapToObj(id -> createFetch(id)).toList()))
         .contains(new Outcome.Refused(RefusalCause.PAGE_UNREADABLE))
         .noneMatch(Outcome.NotFound.class::isInstance);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "A10", message = "extents of the drained node")
+  void drainEndsWithoutAnOperatorDespiteAnUnreadableSlot() {
+    int nodeId = loadShard().getFirst();
+    new SlotForger(fixture).forgeSlot(SlotId.forArray(findLargestClosingArray(), 0));
+    drainNode(nodeId);
+
+    fixture.scheduler.advanceTime(REPAIR_TIME);
+
+    assertThat(getNode(nodeId).listExtents()).as("extents of the drained node").isEmpty();
+  }
+
+  private StoredArray findLargestClosingArray() {
+    return Collections.max(listClosingArrays(), Comparator.comparingInt(StoredArray::slotCount));
   }
 
   @ParameterizedTest(name = "used: {0}, spare: {1}")

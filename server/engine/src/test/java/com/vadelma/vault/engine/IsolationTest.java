@@ -49,7 +49,7 @@ class IsolationTest {
   private static double saturatedRate;
 
   private final ShardFixture fixture =
-      new ShardFixture(ShardSettings.DEFAULT.withObliviousEngine(PadFormat.SEED), 3, 1);
+      new ShardFixture(ShardSettings.DEFAULT.withPads(PadFormat.SEED), 3, 1);
   private final SplittableRandom random = new SplittableRandom(1);
 
   private int nextId;

@@ -52,7 +52,7 @@ final class LoadedShard {
   }
 
   LoadedShard(int nodesPerProvider) {
-    var settings = ShardSettings.DEFAULT.withObliviousEngine(PadFormat.SEED);
+    var settings = ShardSettings.DEFAULT.withPads(PadFormat.SEED);
     fixture = new ShardFixture(settings, nodesPerProvider, 1);
     fixture.storeRecords(0, RECORD_COUNT, 1);
   }

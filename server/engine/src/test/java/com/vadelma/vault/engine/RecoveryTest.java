@@ -8,6 +8,7 @@ import static com.vadelma.vault.engine.ShardFixture.generateBody;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.state.ShardDirectory;
@@ -43,6 +44,16 @@ class RecoveryTest {
   private void deleteRecord(int id) {
     assertThat(fixture.execute(createDelete(id))).isInstanceOf(Outcome.Deleted.class);
     fixture.expectedBodies.remove(id);
+  }
+
+  @Test
+  void membershipThatLacksANodeWithExtentsIsRefused() {
+    fixture.storeRecords(0, 100, 1);
+    var nodes = fixture.membership.nodes();
+    fixture.membership = new Membership(1, List.of(), nodes.subList(0, nodes.size() - 2));
+
+    assertThatThrownBy(backup::recover)
+        .hasMessageContaining("on a node that membership.json (version 1) lacks");
   }
 
   @Test

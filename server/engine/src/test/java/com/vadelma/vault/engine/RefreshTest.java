@@ -15,6 +15,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,8 +42,7 @@ class RefreshTest {
   }
 
   private static ShardSettings createSettings() {
-    return new ShardSettings(3072, 2, 6000, DEADLINE.toSeconds(), 60, 1024, 1000)
-        .withObliviousEngine(PadFormat.SEED);
+    return new ShardSettings(6000, DEADLINE.toSeconds(), 60).withPads(PadFormat.SEED);
   }
 
   private Set<Label> listStoredExtents() {
@@ -187,6 +187,24 @@ class RefreshTest {
     assertThat(fixture.getStatus().oldestKeyGeneration()).isEqualTo(2);
     assertThat(refreshes).hasSize(2);
     fixture.checkAllRecords();
+  }
+
+  @Test
+  @ExpectedFailure(issue = "H11", message = "extents from before the delete")
+  void erasureMeetsItsDeadlineWithoutAnOperatorDespiteAMissingSlot() {
+    fixture.storeRecords(0, 300, 1);
+    fixture.scheduler.advanceTime(DEADLINE);
+    var arrays = new ArrayList<StoredArray>();
+    fixture.shard.getDirectory().forEachArray(arrays::add);
+    new SlotForger(fixture).forgeSlot(SlotId.forArray(arrays.getFirst(), 0));
+    deleteRecord(0);
+    Set<Label> earlierExtents = listStoredExtents();
+
+    fixture.scheduler.advanceTime(DEADLINE);
+
+    assertThat(listStoredExtents())
+        .as("extents from before the delete")
+        .doesNotContainAnyElementsOf(earlierExtents);
   }
 
   @Test

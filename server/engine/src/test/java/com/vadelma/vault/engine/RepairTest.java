@@ -39,7 +39,7 @@ class RepairTest {
   }
 
   private void loadShard(int nodesPerProvider, PadFormat padFormat) {
-    var settings = ShardSettings.DEFAULT.withObliviousEngine(padFormat);
+    var settings = ShardSettings.DEFAULT.withPads(padFormat);
     fixture = new ShardFixture(settings, nodesPerProvider, 1);
     fixture.proposalListener =
         command -> repairCount += command instanceof Command.StartRepair ? 1 : 0;

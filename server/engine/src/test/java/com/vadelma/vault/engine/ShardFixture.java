@@ -84,7 +84,7 @@ final class ShardFixture {
   private long term;
 
   ShardFixture(PadFormat padFormat) {
-    this(ShardSettings.DEFAULT.withObliviousEngine(padFormat), 6, 1);
+    this(ShardSettings.DEFAULT.withPads(padFormat), 6, 1);
   }
 
   /** The cache has its least size. All keys and seeds derive from {@code secretSeed}. */

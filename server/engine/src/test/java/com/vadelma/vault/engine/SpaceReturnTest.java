@@ -19,7 +19,7 @@ class SpaceReturnTest {
   private static final int KEPT_COUNT = 500;
 
   private final ShardFixture fixture =
-      new ShardFixture(ShardSettings.DEFAULT.withObliviousEngine(PadFormat.SEED), 3, 1);
+      new ShardFixture(ShardSettings.DEFAULT.withPads(PadFormat.SEED), 3, 1);
 
   private void deleteRecordsFrom(int firstId) {
     List<Operation.Delete> deletes =

@@ -147,7 +147,7 @@ final class SplitFixture {
           new EngineEnvironment(
               index,
               shards::size,
-              ShardSettings.DEFAULT.withObliviousEngine(PadFormat.SEED),
+              ShardSettings.DEFAULT.withPads(PadFormat.SEED),
               scheduler,
               createRandom(index),
               () -> keyring,

@@ -33,8 +33,7 @@ class TailLatencyTest {
   private static final long STALL_NANOS = MILLISECONDS.toNanos(200);
 
   private final ShardFixture fixture =
-      new ShardFixture(
-          ShardSettings.DEFAULT.withObliviousEngine(PadFormat.SEED), NODES_PER_PROVIDER, 1);
+      new ShardFixture(ShardSettings.DEFAULT.withPads(PadFormat.SEED), NODES_PER_PROVIDER, 1);
   private final SplittableRandom random = new SplittableRandom(1);
   private final LongArrayList fetchNanos = new LongArrayList();
   private final LongArrayList storeNanos = new LongArrayList();

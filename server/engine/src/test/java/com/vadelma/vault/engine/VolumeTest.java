@@ -24,8 +24,7 @@ class VolumeTest {
   private static final int RECORD_COUNT = 5000;
 
   private static ShardFixture createLoadedShard(long secretSeed) {
-    var fixture =
-        new ShardFixture(ShardSettings.DEFAULT.withObliviousEngine(PadFormat.SEED), 6, secretSeed);
+    var fixture = new ShardFixture(ShardSettings.DEFAULT.withPads(PadFormat.SEED), 6, secretSeed);
     fixture.storeRecords(0, RECORD_COUNT, 1);
     return fixture;
   }

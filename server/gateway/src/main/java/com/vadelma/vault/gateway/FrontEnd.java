@@ -2,7 +2,6 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.NodeTls;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Authenticator;
@@ -113,8 +112,7 @@ final class FrontEnd {
             documents::isCurrent,
             auditLog,
             budget,
-            new RequestMetrics(metrics.getRegistry()),
-            config.shardSettings().engine() != ShardSettings.Engine.PAGED);
+            new RequestMetrics(metrics.getRegistry()));
     StorageTransport probeTransport =
         resources.addStorageTransport(
             config,
@@ -250,7 +248,7 @@ final class FrontEnd {
         config.shardSettings()::erasureDeadlineSeconds);
     metrics.addGauge(
         "key_generation",
-        "The key generation that seals new pages",
+        "The key generation that seals new data",
         () -> documents.getKeyring().get().getCurrentGeneration());
     metrics.addGauge(
         "certificate_expiry_timestamp_seconds",

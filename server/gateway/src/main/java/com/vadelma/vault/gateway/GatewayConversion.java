@@ -10,9 +10,12 @@ import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.KeystreamRandom;
+import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.engine.EngineEnvironment;
+import com.vadelma.vault.engine.backup.ShardRecovery;
 import com.vadelma.vault.engine.jobs.LocalJobRunner;
 import com.vadelma.vault.gateway.documents.BundleFiles;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
@@ -26,6 +29,7 @@ import com.vadelma.vault.migration.converter.ConversionOptions;
 import com.vadelma.vault.migration.converter.ConversionPlan;
 import com.vadelma.vault.migration.converter.GatewayFiles;
 import com.vadelma.vault.migration.converter.SocketExchange;
+import com.vadelma.vault.migration.converter.Tombstones;
 import com.vadelma.vault.postgresql.DatabaseRegistry;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
@@ -130,6 +134,33 @@ public final class GatewayConversion implements AutoCloseable {
         .max(Comparator.comparingLong(ShardMap::version));
   }
 
+  /**
+   * Converts the bundles alone if the providers show a committed conversion, as a recovery from
+   * older bundles needs. Returns false, and changes nothing, if they show none.
+   */
+  public boolean adoptCommittedFormat() throws IOException {
+    if (!new Tombstones(keyring, membership, transport).isConversionCommitted()) {
+      return false;
+    }
+    Command.Create format =
+        ShardRecovery.recoverShard(0, keyring, membership, transport)
+            .state()
+            .directory()
+            .getFormat();
+    if (format == null) {
+      throw new IOException(
+          "the cluster is converted, but the backup of shard 0 is unreadable; start all provider"
+              + " nodes, and use the current keyring or converted bundles");
+    }
+    PadFormat padFormat =
+        format.padBytes() == PadFormat.SEED.getPadBytes() ? PadFormat.SEED : PadFormat.FULL;
+    for (GatewayFiles gateway : gateways) {
+      gateway.adoptFormat(
+          gateway.getConfig().shardSettings().withPads(padFormat, format.dummyRatio()));
+    }
+    return true;
+  }
+
   /** Deletes what an uncommitted conversion has written. */
   public void abortConversion() throws IOException, InterruptedException {
     createConversion().abortConversion();
@@ -148,6 +179,11 @@ public final class GatewayConversion implements AutoCloseable {
             countShardThreads());
     var exchange = new SocketExchange(listConfigs(), membership, tls, PEER_TIMEOUT, listener);
     return new ClusterConversion(cluster, gateways, resources.add(exchange), listener);
+  }
+
+  /** Returns whether the data directory of any bundle has a Raft group. */
+  public boolean hasRaftState() {
+    return gateways.stream().anyMatch(GatewayFiles::hasRaftState);
   }
 
   private List<GatewayConfig> listConfigs() {

@@ -9,7 +9,6 @@ import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.consensus.group.GroupSeeder;
@@ -26,7 +25,6 @@ import com.vadelma.vault.gateway.membership.NodeProbe;
 import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.migration.converter.Tombstones;
 import com.vadelma.vault.protocol.StorageTransport;
-import com.vadelma.vault.shard.store.backup.BackupRestorer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -134,13 +132,7 @@ public final class GatewayRecovery {
       Membership membership = updateMembership(config, keyring, transport, listener);
       ShardMap map = updateShardMap(config, keyring, membership, transport, options);
       int shardCount = map.countShards();
-      BackupLoader loader =
-          shard ->
-              config.shardSettings().engine() == Engine.OBLIVIOUS
-                  ? loadShard(shard, keyring, membership, transport)
-                  : convertResult(
-                      BackupRestorer.restoreShard(
-                          shard, config.shardSettings(), keyring, membership, transport));
+      BackupLoader loader = shard -> loadShard(shard, keyring, membership, transport);
       List<Integer> shards = selectShards(shardCount, options);
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
@@ -178,18 +170,6 @@ public final class GatewayRecovery {
       }
       return seeds;
     }
-  }
-
-  private static RestoredShard convertResult(BackupRestorer.RestoredShard paged) {
-    return new RestoredShard(
-        paged.checkpoint(),
-        paged.lastTerm(),
-        paged.recoveryCount(),
-        paged.recordCount(),
-        paged.backupTime(),
-        paged.keyGeneration(),
-        paged.damage(),
-        paged.children());
   }
 
   private static RestoredShard loadShard(

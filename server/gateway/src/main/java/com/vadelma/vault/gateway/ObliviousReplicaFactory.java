@@ -12,6 +12,7 @@ import com.vadelma.vault.migration.converter.PagedExtentDeleter;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.protocol.TrafficClass;
+import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.storage.ReadThread;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
@@ -23,7 +24,7 @@ import java.util.concurrent.TimeUnit;
  * sockets: one reads the slots of rounds, and the other does the rest. All shards share the threads
  * that run jobs.
  */
-final class ObliviousReplicaFactory implements ReplicaFactory {
+final class ObliviousReplicaFactory {
   /** One for each provider, whose jobs run beside the others'. */
   private static final int MAX_DEFAULT_JOB_THREADS = 4;
 
@@ -66,13 +67,16 @@ final class ObliviousReplicaFactory implements ReplicaFactory {
     warmUp.start();
   }
 
-  @Override
-  public boolean isWarmingUp() {
+  /** Returns whether this process is too busy with a warm-up to lead. */
+  boolean isWarmingUp() {
     return warmUp.isRunning();
   }
 
-  @Override
-  public Replica createReplica(int shard, Resources resources) {
+  /** A replica and its thread. */
+  record Replica(Shard shard, Scheduler scheduler) {}
+
+  /** Adds the replica's threads and connections to {@code resources}. */
+  Replica createReplica(int shard, Resources resources) {
     EventLoop readLoop = resources.addSocketLoop("reads" + shard);
     Scheduler readScheduler = new EventLoopScheduler(readLoop);
     var readThread =

@@ -12,7 +12,7 @@ import com.vadelma.vault.shard.api.CacheMemory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** What all shard replicas of a gateway share, whatever their engine. */
+/** What all shard replicas of a gateway share. */
 record ReplicaServices(
     GatewayConfig config,
     Instrumentation instrumentation,

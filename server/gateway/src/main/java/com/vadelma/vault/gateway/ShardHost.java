@@ -2,24 +2,18 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.LogStateMachine;
-import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.ProviderDelays;
 import com.vadelma.vault.consensus.ReplicaHost;
-import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.gateway.probes.ProviderProber;
 import com.vadelma.vault.gateway.probes.PutProber;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageEventLoops;
-import com.vadelma.vault.shard.api.ShardStatus;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Runs each shard replica on a thread of its own, with its own connections to the providers. */
 final class ShardHost implements ReplicaHost, AutoCloseable {
@@ -27,19 +21,14 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final PostgresqlStorageTransport postgresql;
   private final NettyStorageTransport probeTransport;
 
-  /** Null with the paged engine, which alone starts the monitor and the write prober. */
-  private final @Nullable ProviderProber providerProber;
-
-  private final ProviderMonitor providerMonitor;
+  private final ProviderProber providerProber;
 
   /** Separate from {@link #probeTransport}, because a lost put blocks its whole connection. */
   private final NettyStorageTransport writeProbeTransport;
 
-  private final WriteProber writeProber;
   private final Resources sharedResources = new Resources();
-  private final ReplicaFactory replicaFactory;
+  private final ObliviousReplicaFactory replicaFactory;
   private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
-  private volatile Set<Integer> peerSuspectedProviders = Set.of();
 
   ShardHost(
       GatewayConfig config,
@@ -52,62 +41,23 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     probeTransport = new NettyStorageTransport(storageLoops, frontEnd.getTls());
     writeProbeTransport = new NettyStorageTransport(storageLoops, frontEnd.getTls());
     var probeScheduler = new EventLoopScheduler(storageLoops.interactive().next());
-    var writeProbeScheduler = new EventLoopScheduler(storageLoops.interactive().next());
     var membership = frontEnd.getDocuments().getMembership();
-    providerMonitor =
-        new ProviderMonitor(probeScheduler, postgresql.combineWith(probeTransport), membership);
-    writeProber =
-        new WriteProber(
-            writeProbeScheduler,
-            postgresql.combineWith(writeProbeTransport),
-            membership,
-            config.shardSettings().pageBytes(),
-            this::collectSuspectedProviders);
-    if (config.shardSettings().engine() == ShardSettings.Engine.PAGED) {
-      providerProber = null;
-      replicaFactory =
-          new PagedReplicaFactory(
-              ReplicaServices.create(config, instrumentation, frontEnd, postgresql), storageLoops);
-      providerMonitor.start();
-      writeProber.scheduleRound();
-      frontEnd.setUnreachableProviders(providerMonitor::getUnreachableProviders);
-    } else {
-      var puts =
-          new PutProber(probeScheduler, postgresql.combineWith(writeProbeTransport), membership);
-      providerProber =
-          new ProviderProber(
-              probeScheduler, postgresql.combineWith(probeTransport), membership, puts);
-      var services =
-          ReplicaServices.create(
-              config, instrumentation.decorateTransport(puts::observePuts), frontEnd, postgresql);
-      replicaFactory = new ObliviousReplicaFactory(services, sharedResources);
-      providerProber.start();
-      frontEnd.setUnreachableProviders(providerProber::getUnreachableProviders);
-    }
+    var puts =
+        new PutProber(probeScheduler, postgresql.combineWith(writeProbeTransport), membership);
+    providerProber =
+        new ProviderProber(
+            probeScheduler, postgresql.combineWith(probeTransport), membership, puts);
+    var services =
+        ReplicaServices.create(
+            config, instrumentation.decorateTransport(puts::observePuts), frontEnd, postgresql);
+    replicaFactory = new ObliviousReplicaFactory(services, sharedResources);
+    providerProber.start();
+    frontEnd.setUnreachableProviders(providerProber::getUnreachableProviders);
   }
 
   @Override
   public Optional<ProviderDelays> findProviderDelays() {
-    return Optional.ofNullable(providerProber);
-  }
-
-  private Set<Integer> collectSuspectedProviders() {
-    var providers = new HashSet<>(peerSuspectedProviders);
-    ShardStatus.WriteFaults faults = frontEnd.getShards().findWriteFaults();
-    if (!faults.nodes().isEmpty()) {
-      providers.addAll(faults.providers());
-    }
-    return providers;
-  }
-
-  @Override
-  public void setSuspectedProviders(Set<Integer> providers) {
-    peerSuspectedProviders = providers;
-  }
-
-  @Override
-  public WriteAccess getWriteAccess() {
-    return writeProber.getAccess();
+    return Optional.of(providerProber);
   }
 
   @Override
@@ -121,16 +71,6 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   }
 
   @Override
-  public ProviderAccess getProviderAccess() {
-    return providerProber == null ? providerMonitor.getAccess() : ProviderAccess.CONNECTED;
-  }
-
-  @Override
-  public long getProviderRoundTripMillis() {
-    return providerMonitor.getRoundTripMillis();
-  }
-
-  @Override
   public boolean isWarmingUp() {
     return replicaFactory.isWarmingUp();
   }
@@ -140,7 +80,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     closeReplica(shard);
     var resources = new Resources();
     replicas.put(shard, resources);
-    ReplicaFactory.Replica replica = replicaFactory.createReplica(shard, resources);
+    ObliviousReplicaFactory.Replica replica = replicaFactory.createReplica(shard, resources);
     // The replica leads only while the documents are current, because with an outdated keyring it
     // could meet data that it cannot open.
     return frontEnd
@@ -166,12 +106,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   public void close() {
     replicas.keySet().forEach(this::closeReplica);
     sharedResources.close();
-    if (providerProber != null) {
-      providerProber.close();
-    }
-    providerMonitor.close();
+    providerProber.close();
     probeTransport.close();
-    writeProber.close();
     writeProbeTransport.close();
     postgresql.close();
   }

@@ -78,15 +78,6 @@ class AdministrationTest extends FakeClusterTestBase {
   }
 
   @Test
-  void firstExportRightNeedsEveryGatewaysRelease() throws IOException {
-    cluster.stopGateway(2);
-    assertProblem(
-        cluster.send(createPost(0, "credentials", "{'name':'x','rights':['EXPORT']}")),
-        409,
-        "conflict");
-  }
-
-  @Test
   void lastAdminCannotBeRevoked() throws IOException {
     assertProblem(revokeCredential(0, "admin"), 409, "conflict");
   }

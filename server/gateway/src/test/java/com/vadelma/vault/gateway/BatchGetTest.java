@@ -170,18 +170,19 @@ class BatchGetTest extends FakeClusterTestBase {
   }
 
   @Test
-  void recordsBeyondTheMemoryBudgetAreRefused() throws IOException {
+  void recordsBeyondTheMemoryBudgetAreRefused() throws Exception {
+    var requester = cluster.getAdminRequester();
     cluster.send(cluster.createPut(0, "large", createBody(1 << 20)));
     // Leaves 3 MiB of the large pool, which holds two of the records in base64.
     int occupiedBytes = 47 << 20;
-    assertThat(cluster.getBudget(0).tryReserve(occupiedBytes)).isTrue();
+    assertThat(cluster.getBudget(0).tryReserve(requester, occupiedBytes)).isTrue();
     try {
       FakeCluster.waitUntil(() -> cluster.getReservedBytes(0) < occupiedBytes + (1 << 20));
       JsonNode records = fetchResults(createBatch(0, Collections.nCopies(5, "large")));
       assertThat(records.findValues("body_base64")).hasSize(2);
       assertThat(records.findValuesAsText("code")).hasSize(3).containsOnly("overloaded");
     } finally {
-      cluster.getBudget(0).releaseBytes(occupiedBytes);
+      cluster.getBudget(0).releaseBytes(requester, occupiedBytes);
     }
   }
 

@@ -14,9 +14,12 @@ import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.gateway.access.Authenticator;
+import com.vadelma.vault.gateway.access.TokenRefusedException;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.shard.api.Requester;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -176,6 +179,14 @@ final class FakeCluster implements AutoCloseable {
   void waitUntilVoting() throws IOException {
     for (FrontEnd frontEnd : frontEnds) {
       waitUntil(frontEnd.getDocuments()::isVoting);
+    }
+  }
+
+  /** Returns the requester of the admin token. Another one could use a pool's reserve. */
+  Requester getAdminRequester() throws TokenRefusedException {
+    try (var authenticator = new Authenticator()) {
+      authenticator.setCredentials(getFrontEnd(0).getDocuments().getCredentials().get());
+      return authenticator.findCaller("Bearer " + clientConfig.getToken(), "").getRequester();
     }
   }
 

@@ -155,8 +155,6 @@ final class FakeShard implements Shard {
             0,
             0,
             0,
-            0,
-            0,
             List.of(),
             ShardStatus.WriteFaults.NONE,
             null,

@@ -24,7 +24,6 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.access.Authenticator;
 import com.vadelma.vault.gateway.access.TokenRefusedException;
 import java.io.IOException;
@@ -40,7 +39,6 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -225,16 +223,6 @@ class IssuerTest extends FakeClusterTestBase {
     var token = new JWSObject(new JWSHeader(JWSAlgorithm.RS256), new Payload(Json.toText(claims)));
     token.sign(signer);
     return token.serialize();
-  }
-
-  @Test
-  void firstIssuerNeedsEveryGateway() throws Exception {
-    cluster.send(cluster.createRequest(0, PATH).DELETE());
-    var document = cluster.getFrontEnd(0).getDocuments().getCredentials();
-    assertThat(document.areAllGatewaysNewerThan(Set.of(Release.VERSION))).isFalse();
-    cluster.stopGateway(1);
-
-    assertProblem(cluster.send(createPut(Map.of())), 409, "conflict");
   }
 
   @Test

@@ -12,7 +12,7 @@ import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentBackupUpdater;
 import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.gateway.documents.MembershipLoader;
-import com.vadelma.vault.shard.MemoryProviders;
+import com.vadelma.vault.storage.memory.MemoryProviders;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -78,17 +78,19 @@ class RequestAccessTest extends FakeClusterTestBase {
   }
 
   @Test
-  void exhaustedBodyMemoryBlocksNoRevocation() throws IOException {
+  void exhaustedBodyMemoryBlocksNoRevocation() throws Exception {
+    var requester = cluster.getAdminRequester();
     issueToken("{'name':'greedy','rights':['READ']}");
     int reservationCount = 0;
-    while (cluster.getBudget(2).tryReserve(0)) {
+    while (cluster.getBudget(2).tryReserve(requester, 0)) {
       reservationCount++;
     }
     try {
       assertProblem(cluster.send(cluster.createRequest(2, "/v1/records/a")), 503, "overloaded");
       assertThat(revokeCredential(2, "greedy")).isEqualTo(204);
     } finally {
-      IntStream.range(0, reservationCount).forEach(_ -> cluster.getBudget(2).releaseBytes(0));
+      IntStream.range(0, reservationCount)
+          .forEach(_ -> cluster.getBudget(2).releaseBytes(requester, 0));
     }
   }
 

@@ -8,39 +8,11 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** The module must outlive the paged engine. */
 class DependencyTest {
   private static final String ROOT = "com.vadelma.vault.";
-
-  /** The classes of the package {@code directory} that both engines use. */
-  private static final Set<String> SHARED_CLASSES =
-      Set.of(
-          "Handover",
-          "IdempotencyKey",
-          "Ownership",
-          "Precondition",
-          "RecordTag",
-          "Result",
-          "TableSlice");
-
-  /** The paged state machine, which replays logs. It moves here with the classes that it uses. */
-  private static final Set<String> REPLAY_CLASSES =
-      Set.of(
-          "BatchTable",
-          "Command",
-          "Directory",
-          "Extent",
-          "ExtentFormat",
-          "LogEntry",
-          "LogEntryCodec",
-          "PageTable",
-          "RecordLocation",
-          "RecordTable",
-          "Slots");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -48,12 +20,7 @@ class DependencyTest {
           .importPackages(ROOT + "migration");
 
   @Test
-  void readerUsesOnlyTheStateMachineOfThePagedEngine() {
-    checkAvoids("reader", type -> isPaged(type) && !REPLAY_CLASSES.contains(getOuterName(type)));
-  }
-
-  @Test
-  void converterUsesNothingOfThePagedEngine() {
+  void converterReachesThePagedDirectoryOnlyThroughTheReader() {
     checkAvoids("converter", DependencyTest::isPaged);
   }
 
@@ -71,19 +38,12 @@ class DependencyTest {
   }
 
   private static boolean isPaged(JavaClass type) {
-    String packageName = type.getPackageName();
-    return packageName.equals(ROOT + "directory")
-        ? !SHARED_CLASSES.contains(getOuterName(type))
-        : packageName.startsWith(ROOT + "shard") && !packageName.equals(ROOT + "shard.api");
+    return type.getPackageName().equals(ROOT + "migration.directory");
   }
 
   private static boolean canWrite(JavaClass type) {
-    return type.getName().matches(".*(Request\\$(Put|Delete|Repair).*|BufferPut|Files)")
+    return type.getName().matches(".*(Request\\$(Put|Delete).*|BufferPut|Files)")
         || type.getPackageName().matches(ROOT + "(engine|storage|migration.converter).*");
-  }
-
-  private static String getOuterName(JavaClass type) {
-    return type.getName().replaceAll(".*\\.|\\$.*", "");
   }
 
   private static void checkAvoids(String packageName, Predicate<JavaClass> isForbidden) {

@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
  * off for seconds, and a shard needs an immediate failure and a prompt return.
  */
 final class ServerClient {
+  private static final int USUAL_ITEM_BYTES = 3072;
+
+  /** The largest page of releases 0.1.0 to 0.4.0, which a conversion reads. */
+  private static final int MAX_PAGE_BYTES = 32_768;
 
   static final int MAX_PENDING_REQUESTS = 256;
 
@@ -214,7 +218,8 @@ final class ServerClient {
         + switch (request) {
           case Request.Get get ->
               get.labels().size()
-                      * (2L * config.shardSettings().pageBytes() + MAX_ROW_OVERHEAD_BYTES)
+                      * (2L * (config.needsConversion() ? MAX_PAGE_BYTES : USUAL_ITEM_BYTES)
+                          + MAX_ROW_OVERHEAD_BYTES)
                   + 2
                       * Math.min(
                           (long) get.labels().size() * WireFormat.MAX_SHARE_BYTES,

@@ -156,8 +156,6 @@ final class Session {
           executeUpdate(Statements.WAIT_FOR_REPLAY.formatted(settings.requiresStandby()));
           yield new Response.Labels(state, tokens);
         }
-        case Request.Repair _, Request.RepairStripes _ ->
-            new Response.Rejected(state, "a PostgreSQL server replicates by itself");
       };
     } catch (SQLException e) {
       if (DISK_FULL.equals(e.getSQLState())) {

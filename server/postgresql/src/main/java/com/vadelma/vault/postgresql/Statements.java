@@ -7,7 +7,7 @@ package com.vadelma.vault.postgresql;
 final class Statements {
   /**
    * DELETE and VACUUM leave a row's bytes in the table's file; only TRUNCATE removes them. So new
-   * extents go to each partition in turn, once per erasure deadline, and the sweep empties it.
+   * extents go to each partition in turn, once per erasure deadline, and a refresh empties it.
    */
   static final int PARTITION_COUNT = 8;
 

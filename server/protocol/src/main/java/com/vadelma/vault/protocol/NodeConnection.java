@@ -23,12 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One connection to a node and its outstanding requests. Only its event loop may call it.
@@ -39,7 +36,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class NodeConnection {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeConnection.class);
 
   static final int MAX_OUTSTANDING_REQUESTS = 4096;
 
@@ -51,18 +47,6 @@ final class NodeConnection {
   // The time without a reply after which the connection is closed. A machine that lost power or its
   // link sends no reset, and TCP retries for minutes.
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  private static final String OUTDATED_NODE_REASON =
-      "the node runs release %s, which cannot store the data of release %s; upgrade the node"
-          .formatted(Release.FIRST_VERSION, Release.VERSION);
-
-  /** These releases close the connection on {@link Request.ListErasureTokens}. */
-  private static final Set<String> RELEASES_WITHOUT_ERASURE_TOKENS =
-      Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0");
-
-  /** These releases close the connection on {@link Request.GetSlots} and on a put of pads. */
-  private static final Set<String> RELEASES_WITHOUT_SLOTS =
-      Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0");
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -233,28 +217,14 @@ final class NodeConnection {
   /** Returns why the node's release cannot serve {@code request}, or null if it can. */
   private @Nullable String findIncompatibility(Request request) {
     String release = Objects.requireNonNull(nodeState).release();
-    return switch (request) {
-      case Request.Put put when put.stream() == Request.Put.Stream.PADS ->
-          findSlotIncompatibility(release);
-      case Request.Put _, Request.Repair _, Request.RepairStripes _ ->
-          isNodeOutdated() ? OUTDATED_NODE_REASON : null;
-      case Request.ListErasureTokens _ ->
-          RELEASES_WITHOUT_ERASURE_TOKENS.contains(release)
-              ? "release " + release + " cannot confirm erasure; upgrade the node"
-              : null;
-      case Request.GetSlots _ -> findSlotIncompatibility(release);
-      default -> null;
-    };
-  }
-
-  private static @Nullable String findSlotIncompatibility(String release) {
-    return RELEASES_WITHOUT_SLOTS.contains(release)
-        ? "release " + release + " cannot store or serve arrays of slots; upgrade the node"
+    // The checks before a conversion probe such nodes, and read their documents.
+    return Release.VERSIONS_BEFORE_0_5.contains(release)
+            && !(request instanceof Request.Probe
+                || request instanceof Request.Get
+                || request instanceof Request.ListExtents)
+        ? "the node runs release %s, which cannot store the data of release %s; upgrade the node"
+            .formatted(release, Release.VERSION)
         : null;
-  }
-
-  private boolean isNodeOutdated() {
-    return nodeState != null && nodeState.release().equals(Release.FIRST_VERSION);
   }
 
   private void startAwaitingReply() {
@@ -270,9 +240,6 @@ final class NodeConnection {
     }
     nodeState = ReleaseHandshake.decodeReply(frame);
     isAwaitingReply = false;
-    if (isNodeOutdated()) {
-      LOG.warn("Writes to {} are refused: {}", channel.remoteAddress(), OUTDATED_NODE_REASON);
-    }
     for (long id : List.copyOf(calls.keySet())) {
       Call call = calls.get(id);
       if (call != null) {

@@ -103,12 +103,7 @@ public final class ReplyCodec {
       case Request.GetSlots _ -> SLOTS;
       case Request.ListExtents _ -> EXTENTS;
       case Request.ListLabels _, Request.ListErasureTokens _ -> LABELS;
-      case Request.Put _,
-          Request.Probe _,
-          Request.Delete _,
-          Request.Repair _,
-          Request.RepairStripes _ ->
-          DONE;
+      case Request.Put _, Request.Probe _, Request.Delete _ -> DONE;
     };
   }
 

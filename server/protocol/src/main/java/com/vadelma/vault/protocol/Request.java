@@ -1,9 +1,5 @@
 package com.vadelma.vault.protocol;
 
-import com.vadelma.vault.common.Membership.StorageKind;
-import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.ShardSettings;
-import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -74,23 +70,8 @@ public sealed interface Request {
     }
   }
 
-  /** Reads shares. Answered with {@link Response.Shares}. */
-  record Get(List<Label> labels, Mode mode) implements Request {
-    /** When the node answers, and with what. Sent by ordinal. */
-    public enum Mode {
-      /** The shares, at once. */
-      IMMEDIATE,
-      /** The shares, within the node's rate limit for repair. */
-      REPAIR_SHARES,
-      /** A digest of each share instead of its bytes, within the same limit. */
-      REPAIR_DIGESTS
-    }
-
-    /** Creates a gateway's read. */
-    public Get(List<Label> labels) {
-      this(labels, Mode.IMMEDIATE);
-    }
-  }
+  /** Reads whole items. Answered with {@link Response.Shares}. */
+  record Get(List<Label> labels) implements Request {}
 
   /**
    * Reads selected slots of items. Slot {@code i} of an item starts at byte {@code i * slotBytes}.
@@ -183,7 +164,7 @@ public sealed interface Request {
   /** Lists the extents of one owner. Answered with {@link Response.Extents}. */
   record ListExtents(long owner) implements Request {}
 
-  /** Lists the labels of one extent, for repair. Answered with {@link Response.Labels}. */
+  /** Lists the labels of one extent. Answered with {@link Response.Labels}. */
   record ListLabels(Label extent) implements Request {}
 
   /**
@@ -193,89 +174,4 @@ public sealed interface Request {
    * server's survive restarts, and also cover its live shares.
    */
   record ListErasureTokens() implements Request {}
-
-  /**
-   * Makes the node copy the shares of {@code extent} that it lacks from other nodes of its
-   * provider. Answered with {@link Response.Done} once the copies are durable.
-   *
-   * @param sources the other nodes that hold the extent
-   * @param dataPieceCount selects the {@link ShareCode}
-   * @param row the row of that code in which the node stores the shares
-   * @param requiresAgreement whether the node skips each share that no further source confirms, and
-   *     still answers {@link Response.Done}. Releases before 0.4.0 cannot decode true.
-   */
-  record Repair(
-      long owner,
-      Label extent,
-      List<Source> sources,
-      int dataPieceCount,
-      int row,
-      boolean requiresAgreement)
-      implements Request {
-    /** The reason of the rejection if some shares were skipped because a source is forged. */
-    public static final String SOURCES_DISAGREE = "the sources disagree on the contents of a share";
-
-    /** The reason of the rejection if a batch was skipped because its sources lack a piece. */
-    public static final String PIECES_MISSING =
-        "the sources that answered hold too few pieces of a batch";
-
-    public Repair {
-      ShardSettings.checkDataPieces(dataPieceCount);
-    }
-
-    /** Creates a repair that every release can decode. */
-    public Repair(long owner, Label extent, List<Source> sources, int dataPieceCount, int row) {
-      this(owner, extent, sources, dataPieceCount, row, false);
-    }
-
-    /** Creates the repair of whole copies. */
-    public Repair(long owner, Label extent, List<Source> sources) {
-      this(owner, extent, sources, 1, 0);
-    }
-  }
-
-  /**
-   * Makes the node rebuild the pieces that it lacks of one column of a striped extent, from other
-   * nodes of its provider. Whole copies with digests are {@link StripedBatch#ofCopies stripes of
-   * width 1}. Answered like {@link Repair}.
-   *
-   * @param sources the reachable nodes of the extent, in the order in which to ask them; the node
-   *     itself may be one
-   */
-  record RepairStripes(
-      long owner, Label extent, int column, List<ColumnSource> sources, List<DigestedBatch> batches)
-      implements Request {
-    public RepairStripes {
-      int[] columns =
-          IntStream.concat(IntStream.of(column), sources.stream().mapToInt(ColumnSource::column))
-              .toArray();
-      for (DigestedBatch batch : batches) {
-        int columnCount = batch.labels().getColumnCount();
-        if (sources.size() > columnCount
-            || Arrays.stream(columns).anyMatch(index -> index < 0 || index >= columnCount)) {
-          throw new IllegalArgumentException(
-              "column and the columns of %d sources must fit a batch of %d columns"
-                  .formatted(sources.size(), columnCount));
-        }
-      }
-    }
-  }
-
-  /** The node that holds one column of a striped extent. */
-  record ColumnSource(int column, Source source) {}
-
-  /** A batch, and its {@link StripedBatch#computeDigest digest} from the directory. */
-  record DigestedBatch(StripedBatch labels, byte[] digest) {}
-
-  /** The address of a node of the same provider. */
-  record Source(String name, String host, int port) {
-    public static Source of(StorageMember member) {
-      return new Source(member.name(), member.host(), member.port());
-    }
-
-    /** Returns a member that a transport accepts only with a certificate of {@code provider}. */
-    public StorageMember toMember(int provider) {
-      return new StorageMember(0, name, provider, "", StorageKind.NATIVE, "", host, port, false);
-    }
-  }
 }

@@ -8,7 +8,6 @@ import static com.vadelma.vault.protocol.WireFormat.writeLabels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
-import java.util.List;
 
 /**
  * Encodes requests in the frames of {@link WireFormat}.
@@ -16,20 +15,14 @@ import java.util.List;
  * <pre>
  * 1 Put:         owner (8) | extent (16) | list of labels (16) | length (4) | shares
  *                | stream (1) | zero (3)
- * 2 Get:         list of labels (16) | mode (1)
+ * 2 Get:         list of labels (16) | zero (1)
  * 3 Probe:       empty
  * 4 Delete:      list of extents (16)
  * 5 ListExtents: owner (8)
  * 6 ListLabels:  extent (16)
- * 7 Repair:      owner (8) | extent (16) | list of peers | data pieces (1) | row (1)
- * 8 RepairStripes: owner (8) | extent (16) | column (1) | list of [column (1) | peer]
- *                  | list of batches
+ * 7, 8 and 10:   the repairs of releases 0.1.0 to 0.4.0, which are rejected
  * 9 ListErasureTokens: empty
- * 10 Repair that requires agreement: as 7
  * 11 GetSlots:   traffic class (1) | slot bytes (4) | list of [label (16) | mask (2)]
- * peer:          name | host | port (2)
- * batch:         width (1) | list of share labels (16) | list of parity labels (16)
- *                | length (4) | digest
  * </pre>
  */
 public final class RequestCodec {
@@ -47,9 +40,6 @@ public final class RequestCodec {
 
   private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 36;
   private static final int MASKED_LABEL_BYTES = Label.BYTES + Short.BYTES;
-  private static final int MIN_SOURCE_BYTES = 4;
-  private static final int MAX_SOURCE_BYTES = 514;
-  private static final int FIXED_BATCH_BYTES = 13;
 
   private RequestCodec() {}
 
@@ -61,10 +51,6 @@ public final class RequestCodec {
           case Request.Get get -> get.labels().size() * Label.BYTES;
           case Request.GetSlots get -> get.getItemCount() * MASKED_LABEL_BYTES;
           case Request.Delete delete -> delete.extents().size() * Label.BYTES;
-          case Request.Repair repair -> repair.sources().size() * MAX_SOURCE_BYTES;
-          case Request.RepairStripes repair ->
-              repair.sources().size() * (1 + MAX_SOURCE_BYTES)
-                  + repair.batches().stream().mapToInt(RequestCodec::countBatchBytes).sum();
           case Request.Probe _,
               Request.ListExtents _,
               Request.ListLabels _,
@@ -85,20 +71,13 @@ public final class RequestCodec {
       case Request.GetSlots get -> writeGetSlots(frame, get);
       case Request.Get get -> {
         writeLabels(frame.writeByte(GET), get.labels());
-        frame.writeByte(get.mode().ordinal());
+        frame.writeByte(0);
       }
       case Request.Probe _ -> frame.writeByte(PROBE);
       case Request.ListErasureTokens _ -> frame.writeByte(LIST_ERASURE_TOKENS);
       case Request.Delete delete -> writeLabels(frame.writeByte(DELETE), delete.extents());
       case Request.ListExtents list -> frame.writeByte(LIST_EXTENTS).writeLong(list.owner());
       case Request.ListLabels list -> writeLabel(frame.writeByte(LIST_LABELS), list.extent());
-      case Request.Repair repair -> {
-        frame.writeByte(repair.requiresAgreement() ? REPAIR_WITH_AGREEMENT : REPAIR);
-        writeLabel(frame.writeLong(repair.owner()), repair.extent());
-        WireFormat.writeList(frame, repair.sources(), RequestCodec::writeSource);
-        frame.writeByte(repair.dataPieceCount()).writeByte(repair.row());
-      }
-      case Request.RepairStripes repair -> writeRepairStripes(frame, repair);
     }
     return WireFormat.finishFrame(frame);
   }
@@ -158,21 +137,32 @@ public final class RequestCodec {
     Request request =
         switch (type) {
           case PUT -> readPut(frame).copyToHeap();
-          case GET ->
-              new Request.Get(
-                  readLabels(frame), readEnum(frame, Request.Get.Mode.values(), "get mode"));
+          case GET -> readGet(frame);
           case GET_SLOTS -> readGetSlots(frame);
           case PROBE -> new Request.Probe();
           case DELETE -> new Request.Delete(readLabels(frame));
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
           case LIST_LABELS -> new Request.ListLabels(readLabel(frame));
           case LIST_ERASURE_TOKENS -> new Request.ListErasureTokens();
-          case REPAIR, REPAIR_WITH_AGREEMENT -> readRepair(frame, type == REPAIR_WITH_AGREEMENT);
-          case REPAIR_STRIPES -> readRepairStripes(frame);
+          case REPAIR, REPAIR_STRIPES, REPAIR_WITH_AGREEMENT -> throw createRepairRefusal();
           default -> throw new CorruptedFrameException("unknown request type " + type);
         };
     WireFormat.checkFullyRead(frame);
     return request;
+  }
+
+  private static Request.Get readGet(ByteBuf frame) {
+    var get = new Request.Get(readLabels(frame));
+    if (frame.readUnsignedByte() != 0) {
+      throw createRepairRefusal();
+    }
+    return get;
+  }
+
+  /** An earlier release's gateway keeps its connection, as it must after an aborted conversion. */
+  private static IllegalArgumentException createRepairRefusal() {
+    return new IllegalArgumentException(
+        "nodes no longer copy from each other; convert the cluster");
   }
 
   /** Returns whether what follows the request id is a put. */
@@ -202,82 +192,11 @@ public final class RequestCodec {
     return put;
   }
 
-  private static void writeSource(ByteBuf frame, Request.Source source) {
-    WireFormat.writeString(frame, source.name());
-    WireFormat.writeString(frame, source.host());
-    frame.writeShort(source.port());
-  }
-
   private static <E extends Enum<E>> E readEnum(ByteBuf frame, E[] values, String fieldName) {
     int ordinal = frame.readUnsignedByte();
     if (ordinal >= values.length) {
       throw new CorruptedFrameException("unknown " + fieldName + " " + ordinal);
     }
     return values[ordinal];
-  }
-
-  private static Request.Repair readRepair(ByteBuf frame, boolean requiresAgreement) {
-    try {
-      return new Request.Repair(
-          frame.readLong(),
-          readLabel(frame),
-          readSources(frame),
-          frame.readUnsignedByte(),
-          frame.readUnsignedByte(),
-          requiresAgreement);
-    } catch (IllegalArgumentException e) {
-      throw new CorruptedFrameException(e);
-    }
-  }
-
-  private static int countBatchBytes(Request.DigestedBatch batch) {
-    int labelCount = batch.labels().shareLabels().size() + batch.labels().parityLabels().size();
-    return FIXED_BATCH_BYTES + labelCount * Label.BYTES + batch.digest().length;
-  }
-
-  private static void writeRepairStripes(ByteBuf frame, Request.RepairStripes repair) {
-    writeLabel(frame.writeByte(REPAIR_STRIPES).writeLong(repair.owner()), repair.extent());
-    WireFormat.writeList(
-        frame.writeByte(repair.column()),
-        repair.sources(),
-        (output, source) -> writeSource(output.writeByte(source.column()), source.source()));
-    WireFormat.writeList(frame, repair.batches(), RequestCodec::writeBatch);
-  }
-
-  private static void writeBatch(ByteBuf frame, Request.DigestedBatch batch) {
-    writeLabels(frame.writeByte(batch.labels().width()), batch.labels().shareLabels());
-    writeLabels(frame, batch.labels().parityLabels());
-    frame.writeInt(batch.digest().length).writeBytes(batch.digest());
-  }
-
-  private static Request.RepairStripes readRepairStripes(ByteBuf frame) {
-    try {
-      return new Request.RepairStripes(
-          frame.readLong(),
-          readLabel(frame),
-          frame.readUnsignedByte(),
-          WireFormat.readList(
-              frame,
-              1 + MIN_SOURCE_BYTES,
-              input -> new Request.ColumnSource(input.readUnsignedByte(), readSource(input))),
-          WireFormat.readList(frame, FIXED_BATCH_BYTES, RequestCodec::readBatch));
-    } catch (IllegalArgumentException e) {
-      throw new CorruptedFrameException(e);
-    }
-  }
-
-  private static Request.DigestedBatch readBatch(ByteBuf frame) {
-    return new Request.DigestedBatch(
-        new StripedBatch(frame.readUnsignedByte(), readLabels(frame), readLabels(frame)),
-        WireFormat.readBytes(frame));
-  }
-
-  private static List<Request.Source> readSources(ByteBuf frame) {
-    return WireFormat.readList(frame, MIN_SOURCE_BYTES, RequestCodec::readSource);
-  }
-
-  private static Request.Source readSource(ByteBuf frame) {
-    return new Request.Source(
-        WireFormat.readString(frame), WireFormat.readString(frame), frame.readUnsignedShort());
   }
 }

@@ -7,10 +7,10 @@ package com.vadelma.vault.protocol;
 public enum TrafficClass {
   /** Small requests that clients wait for. */
   INTERACTIVE,
-  /** Large transfers, and the listings, deletes and repairs that follow them. */
+  /** Large transfers, and the listings and deletes that follow them. */
   BULK;
 
-  /** Larger gets come from a sweep, a refill or a recovery, or carry a large record. */
+  /** Larger gets come from a refill, a recovery or a conversion. */
   static final int MAX_INTERACTIVE_GET_LABELS = 32;
 
   static TrafficClass of(Request.Put.Stream stream) {
@@ -23,9 +23,7 @@ public enum TrafficClass {
           case Request.Probe _ -> true;
           case Request.Put put -> of(put.stream()) == INTERACTIVE;
           case Request.GetSlots get -> get.trafficClass() == INTERACTIVE;
-          case Request.Get get ->
-              get.mode() == Request.Get.Mode.IMMEDIATE
-                  && get.labels().size() <= MAX_INTERACTIVE_GET_LABELS;
+          case Request.Get get -> get.labels().size() <= MAX_INTERACTIVE_GET_LABELS;
           default -> false;
         };
     return isInteractive ? INTERACTIVE : BULK;

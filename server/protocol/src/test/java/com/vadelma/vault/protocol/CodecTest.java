@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CodecTest {
   private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false, true);
@@ -97,30 +99,21 @@ class CodecTest {
     }
   }
 
-  @Test
-  void mutatedStripeRepairsAreRefusedOrNameExistingColumns() {
-    for (int count = 0; count < 5000; count++) {
-      Request request = createStripeRepair(new Request.Source("n", "h", 1));
-      ByteBuf body = skipHeader(RequestCodec.encode(ALLOCATOR, 1, request), 1);
-      body.setByte(random.nextInt(body.readerIndex() + 1, body.writerIndex()), random.nextInt());
-      try {
-        var repair = (Request.RepairStripes) RequestCodec.decode(body);
-        int columnCount = repair.batches().getFirst().labels().getColumnCount();
-        assertThat(repair.column()).isLessThan(columnCount);
-        assertThat(repair.sources()).allMatch(source -> source.column() < columnCount);
-      } catch (CorruptedFrameException | IndexOutOfBoundsException e) {
-        assertThat(e.getMessage()).isNotEmpty();
-      }
-    }
+  /** A node answers this exception with a rejection, and keeps the connection. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8, 10})
+  void repairOfAnEarlierReleaseIsRejected(int type) {
+    assertThatThrownBy(() -> RequestCodec.decode(ALLOCATOR.buffer().writeByte(type).writeLong(1)))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
-  void unknownGetModeIsRefused() {
+  void getOfARepairIsRejected() {
     ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, new Request.Get(List.of()));
-    frame.setByte(frame.writerIndex() - 1, 3);
+    frame.setByte(frame.writerIndex() - 1, 2);
 
     assertThatThrownBy(() -> RequestCodec.decode(skipHeader(frame, 1)))
-        .hasMessage("unknown get mode 3");
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
@@ -176,38 +169,16 @@ class CodecTest {
     Request.Put.Stream[] streams = Request.Put.Stream.values();
     var done = new Response.Done(STATE);
     var summary = new Response.ExtentSummary(extent, random.nextInt(), random.nextLong());
-    var source = new Request.Source("p0-n1", "väinö.example", 65_535);
     return List.of(
         Map.entry(
             new Request.Put(owner, extent, labels, bytes, streams[random.nextInt(streams.length)]),
             done),
         Map.entry(new Request.Get(labels), new Response.Shares(STATE, Arrays.asList(shares))),
-        Map.entry(
-            new Request.Get(labels, Request.Get.Mode.REPAIR_DIGESTS),
-            new Response.Shares(STATE, Arrays.asList(shares))),
         Map.entry(new Request.Probe(), done),
         Map.entry(new Request.ListErasureTokens(), new Response.Labels(STATE, labels)),
-        Map.entry(createStripeRepair(source), done),
         Map.entry(new Request.Delete(labels), new Response.Rejected(STATE, "full")),
         Map.entry(new Request.ListExtents(owner), new Response.Extents(STATE, List.of(summary))),
-        Map.entry(new Request.ListLabels(extent), new Response.Labels(STATE, labels)),
-        Map.entry(new Request.Repair(owner, extent, List.of(source, source), 1, 0, true), done),
-        Map.entry(new Request.Repair(owner, extent, List.of(source, source), 4, 255), done));
-  }
-
-  private Request createStripeRepair(Request.Source source) {
-    int shareCount = random.nextInt(1, 20);
-    var batch =
-        new StripedBatch(
-            4,
-            Stream.generate(this::createLabel).limit(shareCount).toList(),
-            Stream.generate(this::createLabel).limit(2L * Math.ceilDiv(shareCount, 4)).toList());
-    return new Request.RepairStripes(
-        random.nextLong(),
-        createLabel(),
-        random.nextInt(6),
-        List.of(new Request.ColumnSource(random.nextInt(6), source)),
-        List.of(new Request.DigestedBatch(batch, createLabel().toBytes())));
+        Map.entry(new Request.ListLabels(extent), new Response.Labels(STATE, labels)));
   }
 
   private Label createLabel() {

@@ -43,8 +43,6 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   /** Stopping the reads is not enough, since one read can hold many gets with large replies. */
   private static final int MAX_UNSENT_REPLY_BYTES = 32 << 20;
 
-  private static final String GATEWAY_ONLY_REASON = "only a gateway may send this request";
-
   private final StorageService service;
   private final @Nullable RequestLog requestLog;
   private final RevocationStore revocations;
@@ -162,11 +160,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private void servePut(
       ChannelHandlerContext context, NodeIdentity peer, long requestId, BufferPut put) {
     logRequest(context, peer, requestId, put::copyToHeap);
-    if (peer.isGateway()) {
-      service.handlePut(put, reply -> sendReply(context, requestId, reply));
-    } else {
-      sendReply(context, requestId, service.createReply(GATEWAY_ONLY_REASON));
-    }
+    service.handlePut(put, reply -> sendReply(context, requestId, reply));
   }
 
   private void logRequest(
@@ -180,9 +174,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private void serveRequest(
       ChannelHandlerContext context, NodeIdentity peer, long requestId, Request request) {
     logRequest(context, peer, requestId, () -> request);
-    if (peer.isGateway()
-        && request instanceof Request.Delete delete
-        && !gate.allowsDelete(delete)) {
+    if (request instanceof Request.Delete delete && !gate.allowsDelete(delete)) {
       sendReply(
           context,
           requestId,
@@ -190,12 +182,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (request instanceof Request.GetSlots
         && context.channel().bytesBeforeWritable() > MAX_UNSENT_REPLY_BYTES) {
       sendReply(context, requestId, service.createReply("too many replies are unsent"));
-    } else if (peer.isGateway()
-        || request instanceof Request.Get
-        || request instanceof Request.ListLabels) {
-      service.handleRequest(request, reply -> sendReply(context, requestId, reply));
     } else {
-      sendReply(context, requestId, service.createReply(GATEWAY_ONLY_REASON));
+      service.handleRequest(request, reply -> sendReply(context, requestId, reply));
     }
   }
 

@@ -9,39 +9,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Answers gets: a gateway's at once, and those of repair in turn and at a limited rate. The limit
- * is at the source because many nodes copy from the few peers of a lost one. Thread-safe.
- */
+/** Answers gets. Thread-safe. */
 final class GetHandler {
   /** The limit on the replies to masked gets that wait for the disk, for each traffic class. */
   static final int MAX_PENDING_SLOT_BYTES = 64 << 20;
 
   private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
 
-  /**
-   * The longest delay of a repair read, whatever the rate limit. A peer whose read times out copies
-   * without this node's digests.
-   */
-  private static final long MAX_REPAIR_DELAY_NANOS = RepairJob.SOURCE_TIMEOUT_NANOS / 3;
-
   private final StorageEnvironment environment;
   private final Catalog catalog;
   private final Supplier<Response.NodeState> state;
   private final Semaphore interactiveReplyPermits = new Semaphore(MAX_PENDING_SLOT_BYTES);
   private final Semaphore bulkReplyPermits = new Semaphore(MAX_PENDING_SLOT_BYTES);
-  private long nextRepairReadNanos;
 
   GetHandler(StorageEnvironment environment, Catalog catalog, Supplier<Response.NodeState> state) {
     this.environment = environment;
     this.catalog = catalog;
     this.state = state;
-    nextRepairReadNanos = environment.maintenance().nanoTime();
   }
 
   void handleGet(Request.Get get, Consumer<Response.Reply> callback) {
@@ -51,12 +39,7 @@ final class GetHandler {
       callback.accept(new Response.Shares(state.get(), cachedShares));
       return;
     }
-    Runnable read = () -> callback.accept(readShares(get));
-    if (get.mode() == Request.Get.Mode.IMMEDIATE) {
-      environment.readers().execute(read);
-    } else {
-      environment.maintenance().schedule(reserveRepairDelayNanos(countShareBytes(get)), read);
-    }
+    environment.readers().execute(() -> callback.accept(readShares(get)));
   }
 
   /** Answers on the calling thread if the page cache holds all slots. */
@@ -109,17 +92,6 @@ final class GetHandler {
     return get.labels().stream().mapToLong(catalog::getShareBytes).sum();
   }
 
-  private synchronized long reserveRepairDelayNanos(long byteCount) {
-    long now = environment.maintenance().nanoTime();
-    long delayNanos = Math.clamp(nextRepairReadNanos - now, 0, MAX_REPAIR_DELAY_NANOS);
-    nextRepairReadNanos =
-        now
-            + delayNanos
-            + TimeUnit.SECONDS.toNanos(Math.min(byteCount, MAX_REPLY_BYTES))
-                / environment.settings().repairBytesPerSecond();
-    return delayNanos;
-  }
-
   private Response.Reply readShares(Request.Get get) {
     if ((long) Integer.BYTES * get.labels().size() + countShareBytes(get) > MAX_REPLY_BYTES) {
       return new Response.Rejected(
@@ -130,9 +102,6 @@ final class GetHandler {
         && get.labels().stream().anyMatch(catalog::isUnreadable)) {
       // A reply without shares would tell a recovery that they were never stored.
       return new Response.Rejected(state.get(), "the reads of the shares failed; check the disk");
-    }
-    if (get.mode() == Request.Get.Mode.REPAIR_DIGESTS) {
-      shares.replaceAll(share -> share == null ? null : PieceDigest.computeDigest(share));
     }
     return new Response.Shares(state.get(), shares);
   }

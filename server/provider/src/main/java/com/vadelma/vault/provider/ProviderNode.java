@@ -4,11 +4,11 @@ import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.FileMonitor;
+import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.EventLoops;
-import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.protocol.WireFormat;
 import io.netty.channel.Channel;
@@ -100,8 +100,7 @@ public final class ProviderNode implements Closeable {
                     stream -> startThread("writer-" + stream.name().toLowerCase(Locale.ROOT))),
                 startThread("maintenance"),
                 readers,
-                bulkReaders,
-                new NettyStorageTransport(network, tls)));
+                bulkReaders));
     resources.addLast(service);
     resources.addFirst(new FileMonitor(directory::checkOwnership, disk::checkNextFiles));
     RequestLog requestLog = null;
@@ -126,8 +125,7 @@ public final class ProviderNode implements Closeable {
       StorageService service,
       @Nullable RequestLog requestLog,
       StartupGate gate) {
-    SslContext context =
-        tls.createServerContext(peer -> peer.isGateway() || peer.provider() == config.provider());
+    SslContext context = tls.createServerContext(NodeIdentity::isGateway);
     ChannelGroup channels = new DefaultChannelGroup(network.interactive().next(), true);
     resources.addFirst(() -> channels.close().awaitUninterruptibly());
     Consumer<Channel> acceptor =

@@ -28,8 +28,8 @@ final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
 
   /**
-   * Sizes the reserve, which takes what the shards write beyond their budgets: a sweep rewrites
-   * pages before it can delete their extents.
+   * Sizes the reserve, which takes what the shards write beyond their budgets: a job rewrites
+   * blocks before it can delete their extents.
    */
   private static final int LIVE_BYTES_PER_RESERVE_BYTE = 16;
 

@@ -42,7 +42,7 @@ final class StartupGate {
   }
 
   void recordRequest(NodeIdentity sender) {
-    if (!(isOpen() && allowsDeletes) && sender.isGateway()) {
+    if (!(isOpen() && allowsDeletes)) {
       gatewayNames.add(sender.name());
       if (gatewayNames.size() >= REQUIRED_GATEWAY_COUNT) {
         allowsDeletes = true;

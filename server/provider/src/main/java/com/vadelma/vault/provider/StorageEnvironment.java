@@ -2,7 +2,6 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Request.Put.Stream;
-import com.vadelma.vault.protocol.StorageTransport;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +18,6 @@ import java.util.function.Function;
  * @param maintenance the thread for the disk I/O of scrub, compaction and erasure
  * @param readers serves reads; recovery waits for the tasks that it submits here
  * @param bulkReaders serves the bulk reads of slots, so that they delay no round
- * @param peers reaches the other nodes of the provider, for repair
  */
 public record StorageEnvironment(
     int provider,
@@ -29,8 +27,7 @@ public record StorageEnvironment(
     Map<Stream, Scheduler> writers,
     Scheduler maintenance,
     Executor readers,
-    Executor bulkReaders,
-    StorageTransport peers) {
+    Executor bulkReaders) {
   /** Returns a value for {@code writers}, with one call of {@code factory} for each stream. */
   public static Map<Stream, Scheduler> createWriters(Function<Stream, Scheduler> factory) {
     var writers = new EnumMap<Stream, Scheduler>(Stream.class);
@@ -45,8 +42,7 @@ public record StorageEnvironment(
   }
 
   /**
-   * Returns "the writer thread": that of {@link Stream#DATA}, which also deletes, lists, repairs
-   * and cleans.
+   * Returns "the writer thread": that of {@link Stream#DATA}, which also deletes, lists and cleans.
    */
   Scheduler writer() {
     return getWriter(Stream.DATA);

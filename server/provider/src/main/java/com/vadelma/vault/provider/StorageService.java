@@ -27,7 +27,6 @@ public final class StorageService implements Closeable {
   private final SegmentPool pool;
   private final StreamWriters writers;
   private final GetHandler getHandler;
-  private final PeerCopier copier;
   private final AtomicInteger pendingCount = new AtomicInteger();
 
   private StorageService(StorageEnvironment environment, Catalog catalog, SegmentPool pool) {
@@ -36,7 +35,6 @@ public final class StorageService implements Closeable {
     this.pool = pool;
     writers = new StreamWriters(environment, catalog, pool);
     getHandler = new GetHandler(environment, catalog, this::getState);
-    copier = new PeerCopier(environment, catalog, writers.getWriter(Request.Put.Stream.DATA));
   }
 
   /** Recovers the shares on the disk, and schedules the background work. */
@@ -89,9 +87,9 @@ public final class StorageService implements Closeable {
   }
 
   private void dispatchRequest(Request request, Consumer<Reply> reply) {
-    Consumer<@Nullable String> complete = failure -> reply.accept(createReply(failure));
+
     switch (request) {
-      case Request.Probe _ -> complete.accept(null);
+      case Request.Probe _ -> reply.accept(createReply(null));
       case Request.Put put -> appendPut(BufferPut.wrapPut(put), reply);
       case Request.Get get -> getHandler.handleGet(get, reply);
       case Request.GetSlots get -> getHandler.handleGetSlots(get, reply);
@@ -105,10 +103,6 @@ public final class StorageService implements Closeable {
         List<Label> tokens = pool.listErasureTokens();
         replyAfterAppends(reply, () -> new Response.Labels(getState(), tokens));
       }
-      case Request.Repair repair ->
-          writers.executeAfterAppends(() -> copier.repairExtent(repair, complete));
-      case Request.RepairStripes repair ->
-          writers.executeAfterAppends(() -> copier.repairStripes(repair, complete));
     }
   }
 
@@ -138,7 +132,6 @@ public final class StorageService implements Closeable {
 
   private Reply deleteExtents(List<Label> extents) {
     for (Label extent : extents) {
-      copier.cancelRepairs(extent);
       catalog.deleteExtent(extent);
     }
     pool.refreshSpace();

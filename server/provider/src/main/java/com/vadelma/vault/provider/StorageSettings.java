@@ -5,7 +5,6 @@ import com.vadelma.vault.protocol.Request.Put.Stream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The limits of a storage engine.
@@ -15,8 +14,6 @@ import java.util.Objects;
  * @param reserveBytes the least free space below which the node reports low space
  * @param erasureTimeout the time within which a deleted share's bytes are overwritten
  * @param scrubBytesPerSecond the rate at which stored shares are checked
- * @param repairBytesPerSecond the limit on the rate at which the node reads shares for its peers'
- *     repairs
  * @param commitSchedule when the puts of flushes and log pads are committed
  */
 public record StorageSettings(
@@ -25,7 +22,6 @@ public record StorageSettings(
     long reserveBytes,
     Duration erasureTimeout,
     long scrubBytesPerSecond,
-    long repairBytesPerSecond,
     CommitSchedule commitSchedule) {
   /**
    * The system property with the interval of the {@link CommitSchedule}. It lowers the latency of
@@ -39,7 +35,6 @@ public record StorageSettings(
   private static final int SMALL_SEGMENTS_PER_SEGMENT = 4;
   private static final int MIN_SEGMENTS_PER_CAPACITY = 64;
   private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
-  private static final long DEFAULT_REPAIR_BYTES_PER_SECOND = 32 << 20;
 
   public StorageSettings {
     if (segmentBytes <= 0 || segmentBytes % StreamWriter.BLOCK_BYTES != 0) {
@@ -54,15 +49,13 @@ public record StorageSettings(
       long capacityBytes,
       long reserveBytes,
       Duration erasureTimeout,
-      long scrubBytesPerSecond,
-      long repairBytesPerSecond) {
+      long scrubBytesPerSecond) {
     this(
         segmentBytes,
         capacityBytes,
         reserveBytes,
         erasureTimeout,
         scrubBytesPerSecond,
-        repairBytesPerSecond,
         CommitSchedule.IMMEDIATE);
   }
 
@@ -95,7 +88,6 @@ public record StorageSettings(
         config.reserveBytes(),
         Duration.ofSeconds(config.erasureTimeoutSeconds()),
         SCRUB_BYTES_PER_SECOND,
-        Objects.requireNonNullElse(config.repairBytesPerSecond(), DEFAULT_REPAIR_BYTES_PER_SECOND),
         new CommitSchedule(
             Duration.ofMillis(Long.getLong(COMMIT_INTERVAL_PROPERTY, 0)), config.port()));
   }

@@ -26,7 +26,6 @@ class CommitScheduleTest {
               0,
               TestNode.ERASURE_TIMEOUT,
               1 << 20,
-              1 << 20,
               new CommitSchedule(INTERVAL, PORT)));
 
   @Test

@@ -90,18 +90,16 @@ class DiskDamageTest {
   }
 
   @Test
-  void fileWithABadSectorIsKeptUntilRepairHasReplacedItsShare() {
+  void fileWithABadSectorIsKeptUntilAPutHasReplacedItsShare() {
     var peer = new TestNode(TestNode.SETTINGS);
-    node.peers.put("peer", peer);
+
     List.of(node, peer).forEach(each -> each.call(put));
     long fileNumber = addBadSector();
     assertThat(node.countListedShares()).isEqualTo(SHARE_COUNT - 1);
     assertThat(node.countServedShares(put)).isEqualTo(SHARE_COUNT - 1);
     assertThat(node.disk.listFiles()).contains(fileNumber);
 
-    node.call(
-        new Request.Repair(
-            TestNode.OWNER, put.extent(), List.of(new Request.Source("peer", "", 0))));
+    node.call(put);
     node.advanceTime(SCRUB_TIME);
     assertThat(node.listExtents()).isEqualTo(peer.listExtents());
     assertThat(node.disk.listFiles()).doesNotContain(fileNumber);

@@ -28,9 +28,9 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /**
- * Sends the oblivious engine's traffic to running nodes, and prints latencies every five seconds.
- * Arguments: {@code GATEWAY_BUNDLE SECONDS NODE_NAME...}. The system properties below give the load
- * of each node. journal/node-write-path.md has the results.
+ * Sends a shard's traffic to running nodes, and prints latencies every five seconds. Arguments:
+ * {@code GATEWAY_BUNDLE SECONDS NODE_NAME...}. The system properties below give the load of each
+ * node. journal/node-write-path.md has the results.
  */
 final class NodeLoadDriver {
   private static final int GETS_PER_SECOND = Integer.getInteger("getsPerSecond", 500);

@@ -14,8 +14,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StorageServiceTest {
@@ -154,76 +152,5 @@ class StorageServiceTest {
     node.restart();
     assertThat(node.countServedShares(first)).isZero();
     assertThat(node.countServedShares(second)).isEqualTo(8);
-  }
-
-  @Test
-  void repairCopiesUnionOfReachableSources() {
-    Request.Put common = createPut(random, extent, 200);
-    Request.Put rare = createPut(random, extent, 5);
-    addPeer("a").call(common);
-    addPeer("b").call(rare);
-    assertThat(node.call(createRepair("down", "a", "b"))).isInstanceOf(Response.Done.class);
-    node.disk.losePower(random);
-    node.restart();
-    assertThat(node.countServedShares(common) + node.countServedShares(rare)).isEqualTo(205);
-  }
-
-  @Test
-  void repairIsRejectedWithoutReachableSourceOrWithUndeliveredShare() throws IOException {
-    assertThat(node.call(createRepair("down"))).isInstanceOf(Response.Rejected.class);
-    TestNode peer = addPeer("a");
-    peer.call(createPut(random, extent, 20));
-    peer.corruptByte(peer.disk.listFiles().getFirst(), 5000);
-    assertThat(node.call(createRepair("a"))).isInstanceOf(Response.Rejected.class);
-    assertThat(node.countListedShares()).isEqualTo(19);
-  }
-
-  @Test
-  void repairReadsDigestsFromSecondSourceAndSharesOnlyWhereFirstIsCorrupt() throws IOException {
-    Request.Put put = createPut(random, extent, 20);
-    addPeer("a").call(put);
-    addPeer("b").call(put);
-    addPeer("a").corruptByte(addPeer("a").disk.listFiles().getFirst(), 5000);
-
-    assertThat(node.call(createRepair("a", "b"))).isInstanceOf(Response.Done.class);
-
-    assertThat(node.countServedShares(put)).isEqualTo(20);
-    assertThat(addPeer("b").bytesSentToPeers).isEqualTo(20 * 33 + TestNode.SHARE_BYTES);
-  }
-
-  @Test
-  void repairReadsShareOneRateLimitThatGatewayReadsBypass() {
-    Request.Put put = createPut(random, extent, 150);
-    node.call(put);
-    var repairRead = new Request.Get(put.labels(), Request.Get.Mode.REPAIR_SHARES);
-    var replies = Stream.generate(() -> node.submit(repairRead)).limit(8).toList();
-
-    node.advanceTime(Duration.ofMillis(350));
-
-    assertThat(replies).filteredOn(CompletableFuture::isDone).hasSize(4);
-    assertThat(node.submit(new Request.Get(put.labels()))).isDone();
-  }
-
-  @Test
-  void repairIsThrottledAndCancelledByDelete() {
-    addPeer("a").call(createPut(random, extent, 3000));
-    var reply = node.submit(createRepair("a"));
-    node.advanceTime(Duration.ofSeconds(1));
-    assertThat(node.countListedShares()).isBetween(1400, 1700);
-    node.deleteExtent(extent);
-    node.advanceTime(Duration.ofSeconds(5));
-    assertThat(reply.getNow(null)).isInstanceOf(Response.Rejected.class);
-    assertThat(node.listExtents()).isEmpty();
-  }
-
-  private TestNode addPeer(String name) {
-    return node.peers.computeIfAbsent(name, _ -> new TestNode(TestNode.SETTINGS));
-  }
-
-  private Request.Repair createRepair(String... names) {
-    return new Request.Repair(
-        TestNode.OWNER,
-        extent,
-        List.of(names).stream().map(name -> new Request.Source(name, "", 0)).toList());
   }
 }

@@ -17,13 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
@@ -36,9 +33,6 @@ final class TestNode {
   static final StorageSettings SETTINGS = createSettings(SEGMENT_BYTES, Long.MAX_VALUE);
 
   final MemoryDisk disk = new MemoryDisk();
-  final Map<String, TestNode> peers = new HashMap<>();
-  boolean failsPeerReads;
-  long bytesSentToPeers;
   private final StorageSettings settings;
   private final List<Runnable> stalledTasks = new ArrayList<>();
   private final List<Runnable> stalledReads = new ArrayList<>();
@@ -54,7 +48,7 @@ final class TestNode {
 
   static StorageSettings createSettings(int segmentBytes, long capacityBytes) {
     return new StorageSettings(
-        segmentBytes, capacityBytes, 4L * segmentBytes, ERASURE_TIMEOUT, 1 << 20, 1 << 20);
+        segmentBytes, capacityBytes, 4L * segmentBytes, ERASURE_TIMEOUT, 1 << 20);
   }
 
   static Label createLabel(Random random) {
@@ -107,8 +101,7 @@ final class TestNode {
                   StorageEnvironment.createWriters(WriterThread::new),
                   scheduler,
                   this::executeRead,
-                  this::executeRead,
-                  (node, request, _, callback) -> sendToPeer(node.name(), request, callback)));
+                  this::executeRead));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -144,31 +137,8 @@ final class TestNode {
     }
   }
 
-  private void sendToPeer(String name, Request request, Consumer<Response> callback) {
-    TestNode peer = peers.get(name);
-    if (peer == null || (request instanceof Request.Get && peer.failsPeerReads)) {
-      callback.accept(new Response.Unreachable("down"));
-      return;
-    }
-    peer.service.handleRequest(
-        request,
-        reply -> {
-          if (reply instanceof Response.Shares shares) {
-            shares
-                .shares()
-                .forEach(share -> peer.bytesSentToPeers += share == null ? 0 : share.length);
-          }
-          callback.accept(reply);
-        });
-  }
-
-  /** Advances the peers' clocks in step with this node's. */
   void advanceTime(Duration duration) {
-    long stepCount = peers.isEmpty() ? 1 : Math.max(1, duration.toMillis());
-    for (long step = 0; step < stepCount; step++) {
-      scheduler.advanceTime(duration.dividedBy(stepCount));
-      peers.values().forEach(peer -> peer.scheduler.advanceTime(duration.dividedBy(stepCount)));
-    }
+    scheduler.advanceTime(duration);
   }
 
   CompletableFuture<Reply> submit(Request request) {

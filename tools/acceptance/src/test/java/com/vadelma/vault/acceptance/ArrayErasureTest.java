@@ -31,8 +31,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/** Searches every file of real processes for what the oblivious engine must have erased. */
-@ObliviousEngineOnly
+/** Searches every file of real processes for what the engine must have erased. */
 class ArrayErasureTest {
   private static final Duration DEADLINE = Duration.ofSeconds(20);
   private static final int PATTERN_BYTES = 16;

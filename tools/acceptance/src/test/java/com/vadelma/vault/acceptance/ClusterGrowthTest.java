@@ -4,28 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.crypto.DocumentCipher;
-import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.verification.faults.RecordedRun;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Grows three gateways and three shards under a recorded load, until each gateway leads a shard.
@@ -35,10 +20,10 @@ class ClusterGrowthTest {
   private static final int RECORD_COUNT = Integer.getInteger("growth.recordCount", 2000);
 
   @Test
-  void historyStaysLinearizableAndProvidersSeeNoCommonLabel(@TempDir Path logDirectory)
-      throws Exception {
+  void historyStaysLinearizableAndProvidersSeeNoCommonLabel() throws Exception {
     var recorder = new HistoryRecorder(1, System::nanoTime);
-    var settings = new RecordedRun.LoadSettings(1, 500, 16, ShardSettings.DEFAULT.pageBytes());
+    var settings =
+        new RecordedRun.LoadSettings(1, 500, 16, RecordedRun.LoadSettings.LARGE_UNIT_BYTES);
     try (var cluster = TestCluster.start(TestCluster.createOptions().setRequestLog(true));
         var run = new RecordedRun(cluster.nodes.getClusterFile(), settings, recorder)) {
       Map<String, byte[]> records = TestCluster.generateRecords("stored", RECORD_COUNT, 2000, 1);
@@ -65,42 +50,13 @@ class ClusterGrowthTest {
           .allMatch(gateway -> gateway.leaderCount() == 1);
       assertThat(report.shards())
           .allMatch(shard -> shard.recordCount() > RECORD_COUNT / GATEWAY_COUNT / 2);
-      checkRequestLogs(cluster, logDirectory);
+      checkRequestLogs(cluster);
     }
   }
 
-  /**
-   * Runs the exact leakage checks without repeated puts of the membership's and the shard map's
-   * backups. Gateways that back up one version at the same time write identical labels and bytes.
-   */
-  private static void checkRequestLogs(TestCluster cluster, Path directory) throws IOException {
-    Keyring keyring = new ProviderDisks(cluster.nodes).getKeyring();
-    // Leaders have moved, and a new leader reads retired pages again.
-    var arguments = new ArrayList<>(List.of("verify", "leakage", "--had-faults"));
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      var owners = new ArrayList<String>();
-      for (DocumentType<?> type : List.of(DocumentType.MEMBERSHIP, DocumentType.SHARD_MAP)) {
-        long owner = new DocumentCipher(keyring, type.name(), provider).computeOwner();
-        owners.add(HexFormat.of().toHexDigits(owner));
-      }
-      Path copies = Files.createDirectory(directory.resolve("p" + provider));
-      for (String name : cluster.nodes.getProviderNodeNames(provider)) {
-        var documentLabels = new HashSet<String>();
-        Predicate<String> isKept =
-            line ->
-                !line.contains("\"op\":\"put\"")
-                    || owners.stream().noneMatch(line::contains)
-                    || documentLabels.add(line.replaceFirst(".*\"label\":\"(\\w+)\".*", "$1"));
-        Path file = Objects.requireNonNull(cluster.nodes.getNode(name).requestLog());
-        try (Stream<String> lines = Files.lines(file)) {
-          Files.write(
-              copies.resolve(name + ".jsonl"),
-              lines.filter(line -> line.endsWith("}")).filter(isKept).toList());
-        }
-      }
-      arguments.add("--provider-logs=" + copies);
-    }
-    CommandResult result = TestCluster.runVadelma(new byte[0], arguments);
+  /** Leaders have moved, and a new leader reads its predecessor's slots again. */
+  private static void checkRequestLogs(TestCluster cluster) throws IOException {
+    CommandResult result = cluster.runCli("verify", "leakage", "--had-faults");
     System.out.print(result.getText());
     result.assertSuccess();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.acceptance.InProcessCluster.Format;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.VaultClient;
@@ -15,13 +16,11 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.Release;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
-import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.gateway.GatewayConversion;
 import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.gateway.routing.ShardMap;
@@ -35,7 +34,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -61,10 +59,10 @@ class ConversionRefusalTest {
           .anyMatch(message -> message.contains("--accept-unreadable " + lostIds.size()))
           .anyMatch(message -> message.contains("ended at another gateway"));
 
-      assertThat(cluster.listExtents(Engine.OBLIVIOUS)).isNotEmpty();
+      assertThat(cluster.listExtents(Format.ARRAYS)).isNotEmpty();
       checkAbortWithoutLastNode(cluster);
       assertThat(runAtEachGateway(cluster, GatewayConversion::abortConversion)).isEmpty();
-      assertThat(cluster.listExtents(Engine.OBLIVIOUS)).isEmpty();
+      assertThat(cluster.listExtents(Format.ARRAYS)).isEmpty();
 
       byte[] pagedConfig =
           Files.readAllBytes(cluster.getBundle("g0").resolve(GatewayConfig.FILE_NAME));
@@ -77,14 +75,36 @@ class ConversionRefusalTest {
       cluster.waitUntilPagedExtentsAreDeleted();
       cluster.stopGateways();
       checkServedShardIsNotConvertedAgain(cluster, pagedConfig);
+
+      TestCluster.runRecover(cluster.nodes).assertSuccess();
+      assertThat(GatewayConfig.load(cluster.getBundle("g0")).shardSettings().dummyRatio()).isOne();
+      client = cluster.startGateways();
+      // The stores of the lost records were the last ones, which a recovery may lack.
+      var records = StoredDataFixture.generateRecords();
+      records.keySet().removeAll(lostIds);
+      for (var record : records.entrySet()) {
+        assertThat(client.get(record.getKey()).orElseThrow().body()).isEqualTo(record.getValue());
+      }
+    }
+  }
+
+  @Test
+  void lostDisksNeedConsent() throws IOException {
+    try (var cluster = InProcessCluster.openFixture("0.1.0-coded-seeded")) {
+      assertThat(TestCluster.runRecover(cluster.nodes).errorText())
+          .contains("upgrade convert", "--replace-state");
+      cluster.deleteGatewayDisks();
+
+      assertThatThrownBy(() -> cluster.convertCluster(InProcessCluster.OPTIONS))
+          .hasMessageContainingAll("no majority", "--from-backup");
     }
   }
 
   @Test
   void localClusterInASplitStaysUsableForItsRelease() throws IOException {
     Path directory = TestCluster.createDirectory();
-    var paged = new SettingsOverrides(Map.of("engine", "paged"));
-    var nodes = LocalCluster.open(directory, TestCluster.createOptions().overrideSettings(paged));
+    var nodes = LocalCluster.open(directory, TestCluster.createOptions());
+    StoredDataFixture.restoreEarlierFormat(directory);
     try (nodes) {
       Path versionFile = Files.writeString(directory.resolve(Release.FILE_NAME), "0.4.0\n");
       ShardMapFile.writeDurably(
@@ -92,9 +112,7 @@ class ConversionRefusalTest {
           nodes.getNode("g1").bundleDirectory().resolve(ShardMapFile.FILE_NAME));
 
       CommandResult result =
-          TestCluster.runVadelma(
-              new byte[0],
-              List.of("cluster", "start", "--set=engine=oblivious", "--dir=" + directory));
+          TestCluster.runVadelma(new byte[0], List.of("cluster", "start", "--dir=" + directory));
 
       assertThat(result.errorText()).contains("the split to 4 shards is unfinished");
       assertThat(versionFile).hasContent("0.4.0");
@@ -160,8 +178,7 @@ class ConversionRefusalTest {
     LocalCluster.open(cluster.getDirectory(), new LocalClusterOptions());
     assertThat(cluster.getBundle("g0").resolve(GatewayConfig.FILE_NAME))
         .hasBinaryContent(pagedConfig);
-    cluster.assertRecoveryIsRequired();
-    cluster.deleteGatewayDisks();
+    assertThatThrownBy(cluster::startGateways).hasMessageContaining("vadelma upgrade finish");
     assertThatThrownBy(() -> cluster.convertCluster(InProcessCluster.FROM_BACKUP))
         .hasMessageContaining("converted already");
     try (var conversion =

@@ -18,8 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 class FullProviderTest {
-  /** An empty shard of the oblivious engine reserves about 105 MiB at each provider. */
-  private static final long CAPACITY_MIB = TestCluster.IS_OBLIVIOUS ? 320 : 32;
+  /** An empty shard reserves about 105 MiB at each provider. */
+  private static final long CAPACITY_MIB = 320;
 
   /** About what a node of this size reserves by itself. */
   private static final long RESERVE_MIB = 32;
@@ -33,7 +33,7 @@ class FullProviderTest {
         TestCluster.createOptions()
             .setShardCount(2)
             .setProviderCapacityMib(CAPACITY_MIB)
-            .setShardSettings(new ShardSettings(4608, 3, 4000, 86_400, 60, 64, 16));
+            .setShardSettings(new ShardSettings(4000, 86_400, 60));
     try (var cluster = TestCluster.start(options)) {
       var stored = new ConcurrentHashMap<String, byte[]>();
       var refusals = new ConcurrentHashMap<String, ApiResponse>();
@@ -55,10 +55,8 @@ class FullProviderTest {
       cluster.storeRecords(added);
       stored.putAll(added);
       cluster.assertRecords(stored);
-      if (TestCluster.IS_OBLIVIOUS) {
-        storeUntilFull(cluster, "again", stored);
-        readWhileNodesAreLowOnSpace(cluster, stored);
-      }
+      storeUntilFull(cluster, "again", stored);
+      readWhileNodesAreLowOnSpace(cluster, stored);
     }
   }
 

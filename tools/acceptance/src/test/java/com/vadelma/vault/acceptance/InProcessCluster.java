@@ -9,12 +9,12 @@ import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.common.ShardSettings.PadFormat;
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.crypto.Keyring;
@@ -22,7 +22,6 @@ import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
-import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.gateway.GatewayConversion;
 import com.vadelma.vault.gateway.GatewayNode;
 import com.vadelma.vault.gateway.Instrumentation;
@@ -30,7 +29,9 @@ import com.vadelma.vault.migration.converter.ConversionListener;
 import com.vadelma.vault.migration.converter.ConversionListener.CommitStep;
 import com.vadelma.vault.migration.converter.ConversionListener.ShardStep;
 import com.vadelma.vault.migration.converter.ConversionOptions;
+import com.vadelma.vault.migration.reader.PagedFormat;
 import com.vadelma.vault.migration.reader.PagedKeys;
+import com.vadelma.vault.migration.reader.ReaderEnvironment;
 import com.vadelma.vault.network.EventLoops;
 import com.vadelma.vault.postgresql.DatabaseRegistry;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
@@ -79,6 +80,11 @@ final class InProcessCluster implements AutoCloseable {
   private final List<GatewayNode> gateways = new ArrayList<>();
   private @Nullable VaultClient client;
 
+  enum Format {
+    PAGES,
+    ARRAYS
+  }
+
   /** Ignores all progress. */
   static class QuietListener implements ConversionListener {
     @Override
@@ -105,14 +111,14 @@ final class InProcessCluster implements AutoCloseable {
     }
   }
 
-  /** Opens a released archive, with room for the new format. */
   static InProcessCluster openFixture(String release) throws IOException {
-    Path archive = StoredDataFixture.DIRECTORY.resolve(release + ".tar.xz");
-    var paged = new SettingsOverrides(Map.of("engine", "paged"));
+    return openFixture(StoredDataFixture.DIRECTORY.resolve(release + ".tar.xz"));
+  }
+
+  static InProcessCluster openFixture(Path archive) throws IOException {
     return new InProcessCluster(
-        StoredDataFixture.extractCluster(
-            archive, StoredDataFixture.createOptions().overrideSettings(paged)),
-        StoredDataFixture.createOptions().setProviderCapacityMib(1024L));
+        StoredDataFixture.extractCluster(archive, StoredDataFixture.createOptions()),
+        new LocalClusterOptions());
   }
 
   Path getDirectory() {
@@ -137,13 +143,7 @@ final class InProcessCluster implements AutoCloseable {
 
   /** Returns a client once every shard is served. */
   VaultClient startGateways() throws IOException {
-    VaultClient started = openGateways();
-    assertThat(Polling.waitUntil(TIMEOUT, () -> isReady(started))).as("all are ready").isTrue();
-    return started;
-  }
 
-  /** Returns a client at once. */
-  private VaultClient openGateways() throws IOException {
     for (Path bundle : listGatewayBundles()) {
       gateways.add(GatewayNode.start(GatewayConfig.load(bundle), Instrumentation.NONE));
     }
@@ -152,27 +152,8 @@ final class InProcessCluster implements AutoCloseable {
             ClientConfig.readClusterFile(nodes.getClusterFile())
                 .setRetryTimeout(Duration.ofMinutes(1)));
     client = started;
+    assertThat(Polling.waitUntil(TIMEOUT, () -> isReady(started))).as("all are ready").isTrue();
     return started;
-  }
-
-  /** Starts the gateways, and checks that their leaders refuse a store. */
-  void assertRecoveryIsRequired() throws IOException {
-    VaultClient writer = openGateways();
-    boolean isRefused =
-        Polling.waitUntil(
-            TIMEOUT,
-            () -> {
-              try {
-                var reply =
-                    writer.send(0, ApiRequest.forRecord("PUT", "lost").withBody(new byte[1]));
-                assertThat(reply.getStatus()).isGreaterThanOrEqualTo(500);
-                return reply.getText().contains("recover");
-              } catch (VaultException _) {
-                return false;
-              }
-            });
-    assertThat(isRefused).isTrue();
-    stopGateways();
   }
 
   private boolean isReady(VaultClient prober) {
@@ -213,14 +194,14 @@ final class InProcessCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the extents of {@code engine} that each node lists, without the tombstones. */
-  Map<StorageMember, List<Label>> listExtents(Engine engine) throws IOException {
+  /** Returns the extents of {@code format} that each node lists, without the tombstones. */
+  Map<StorageMember, List<Label>> listExtents(Format format) throws IOException {
     GatewayConfig config = GatewayConfig.load(listGatewayBundles().getFirst());
     Map<StorageMember, List<Label>> extents = new HashMap<>();
     for (StorageMember node : MembershipFile.read(config.membershipFile()).nodes()) {
       for (int shard = 0; shard < MAX_SHARD_COUNT; shard++) {
         long owner =
-            engine == Engine.PAGED
+            format == Format.PAGES
                 ? new PagedKeys(shard, keyring).getOwner(node.provider())
                 : new ArrayLabels(keyring, shard, node.provider()).getOwner();
         Label tombstone = new PagedKeys(shard, keyring).getTombstone(node.provider());
@@ -249,25 +230,31 @@ final class InProcessCluster implements AutoCloseable {
     }
   }
 
+  ReaderEnvironment createReaderEnvironment(StorageTransport transport) {
+    Path bundle = getBundle("g0");
+    Membership membership = MembershipFile.read(GatewayConfig.load(bundle).membershipFile());
+    return new ReaderEnvironment(0, PagedFormat.readBundle(bundle), keyring, membership, transport);
+  }
+
   StorageTransport getTransport() {
     return postgresql.combineWith(connections);
   }
 
   void waitUntilPagedExtentsAreDeleted() throws IOException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!listExtents(Engine.PAGED).isEmpty()) {
+    while (!listExtents(Format.PAGES).isEmpty()) {
       assertThat(deadlineNanos - System.nanoTime()).as("the time for the deletion").isPositive();
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
     }
   }
 
   /** Checks the records, ETags and deletes of a released archive. */
-  void assertFixtureRecords(VaultClient reader) {
+  static void assertFixtureRecords(VaultClient reader, Path directory) {
     Map<String, byte[]> expected = StoredDataFixture.generateRecords();
     Map<String, StoredRecord> actual = new HashMap<>();
     expected.keySet().forEach(id -> actual.put(id, reader.get(id).orElseThrow()));
     expected.forEach((id, body) -> assertThat(actual.get(id).body()).as(id).isEqualTo(body));
-    for (var entry : StoredDataFixture.readEtags(getDirectory()).properties()) {
+    for (var entry : StoredDataFixture.readEtags(directory).properties()) {
       assertThat(actual.get(entry.getKey()).etag()).isEqualTo(entry.getValue().asText());
     }
     StoredDataFixture.DELETED_IDS.forEach(id -> assertThat(reader.get(id)).as(id).isEmpty());

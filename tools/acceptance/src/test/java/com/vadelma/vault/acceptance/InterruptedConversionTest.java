@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.acceptance.InProcessCluster.Format;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
@@ -14,11 +15,10 @@ import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.ratis.StoredLog;
+import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
-import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.gateway.GatewayConversion;
 import com.vadelma.vault.gateway.GatewayRecovery;
 import com.vadelma.vault.gateway.RestoredShard;
@@ -26,8 +26,10 @@ import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.migration.converter.ConversionListener.CommitStep;
 import com.vadelma.vault.migration.converter.ConversionListener.ShardStep;
 import com.vadelma.vault.migration.reader.PagedShard;
-import com.vadelma.vault.migration.reader.ReaderEnvironment;
 import com.vadelma.vault.migration.reader.RecordReader;
+import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,16 +43,27 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** One paged cluster with a PostgreSQL provider is converted, and interrupted at each step. */
+/**
+ * One paged cluster with a PostgreSQL provider is converted, and interrupted at each step.
+ *
+ * <p>The paged engine of release 0.4.0 wrote its archive; journal/deleting-the-paged-engine.md has
+ * the steps. It also holds earlier copies of the gateways' disks, and the puts of the database.
+ */
 class InterruptedConversionTest {
-  private static final String LONG_MEDIA_TYPE = "application/x-" + "a".repeat(200);
+  private static final Path ARCHIVE =
+      StoredDataFixture.DIRECTORY.resolveSibling("paged-postgresql.tar.xz");
   private static final WriteOptions KEYED = WriteOptions.IF_ABSENT.withIdempotencyKey("key-1");
 
   private final Map<String, StoredRecord> expectedRecords = new ConcurrentHashMap<>();
+
+  /** The archive's contents.json. Each body comes from a generator that is seeded with its size. */
+  private record Contents(
+      Map<String, Entry> records, String keyedEtag, String token, List<Request.Put> puts) {}
+
+  private record Entry(int bodyBytes, String etag, String mediaType) {}
 
   /** Ends a conversion without any cleanup, since it has none. */
   private static final class Interruption extends RuntimeException {
@@ -60,64 +73,110 @@ class InterruptedConversionTest {
   @Test
   void conversionKeepsEverythingAcrossInterruptions() throws Exception {
     try (var server = PostgresqlServer.startPrimary();
-        var cluster =
-            new InProcessCluster(
-                TestCluster.createDirectory(),
-                TestCluster.createOptions()
-                    .setShardCount(1)
-                    .overrideSettings(
-                        new SettingsOverrides(
-                            Map.of("engine", "paged", "page_bytes", 512, "min_pad_pool_size", 64)))
-                    .setPostgresqlProvider(
-                        2, PostgresqlServer.describeConnection(server.getPort())))) {
-      VaultClient client = cluster.startGateways();
-      storeRecords(client);
-      String keyedEtag = client.put("keyed", new byte[5], KEYED).etag();
-      client.delete("keyed");
-      String token = issueCredential(client);
-      storeInterleavedRecords(client);
-      cluster.stopGateways();
+        var cluster = openArchive(server)) {
+      Contents contents = loadContents(cluster);
       checkReaderWithoutBuffer(cluster);
-      Path oldDisks = copyGatewayDisks(cluster, "old-disks");
-
-      interruptAt(cluster, ShardStep.COMPARE_RECORDS);
-      client = cluster.startGateways();
-      assertRecords(client);
-      storeRecord(client, "small/0", 77, WriteOptions.UNCONDITIONAL);
-      client.delete("small/1");
-      expectedRecords.remove("small/1");
-      cluster.stopGateways();
-      checkOldDisksAreRefused(cluster, oldDisks);
-
-      Path lastDisks = copyGatewayDisks(cluster, "last-disks");
+      var pagedExtents = cluster.listExtents(Format.PAGES);
+      checkOldDisksAreRefused(cluster, cluster.getDirectory().resolve("old-disks"));
+      Path pagedDisks = copyGatewayDisks(cluster);
       byte[] pagedConfig =
           Files.readAllBytes(cluster.getBundle("g1").resolve(GatewayConfig.FILE_NAME));
       for (ShardStep step : ShardStep.values()) {
         interruptAt(cluster, step);
         checkAttemptIsNotRecovered(cluster);
       }
+      assertThat(cluster.listExtents(Format.PAGES)).isEqualTo(pagedExtents);
       checkCommitIsCompleted(cluster);
 
-      client = cluster.startGateways();
-      assertThat(client.put("keyed", new byte[5], KEYED).etag()).isEqualTo(keyedEtag);
+      VaultClient client = cluster.startGateways();
+      assertThat(client.put("keyed", new byte[5], KEYED).etag()).isEqualTo(contents.keyedEtag());
       assertThat(client.get("keyed")).isEmpty();
       assertThat(client.get("small/1")).isEmpty();
       cluster.waitUntilPagedExtentsAreDeleted();
       assertRecords(client);
-      checkCredential(cluster, token);
+      checkCredential(cluster, contents.token());
       checkAuditLog(client);
       expectedRecords.remove("small/0");
-      storeRecord(client, "after-conversion", 700, WriteOptions.UNCONDITIONAL);
+      byte[] body = {1, 2, 3};
+      String etag = client.put("after-conversion", body).etag();
+      expectedRecords.put(
+          "after-conversion", new StoredRecord(body, etag, StoredRecord.DEFAULT_MEDIA_TYPE));
       cluster.stopGateways();
-      checkOldDisksLoseNothing(cluster, lastDisks, pagedConfig);
+      checkOldDisksLoseNothing(cluster, pagedDisks, pagedConfig);
     }
   }
 
-  /** The operator has edited the engine of a bundle, and has emptied its disk. */
+  private static Path copyGatewayDisks(InProcessCluster cluster) throws IOException {
+    Path copy = Files.createDirectory(cluster.getDirectory().resolve("paged-disks"));
+    for (String gateway : cluster.nodes.getGatewayNames()) {
+      String source = cluster.nodes.getDataDirectory(gateway).toString();
+      CommandResult.run(new ProcessBuilder("cp", "-a", source, copy.toString()), new byte[0])
+          .assertSuccess();
+    }
+    return copy;
+  }
+
+  /** Two gateways return to paged disks and bundles, so only g0 has the current directory. */
+  private void checkOldDisksLoseNothing(
+      InProcessCluster cluster, Path pagedDisks, byte[] pagedConfig) throws Exception {
+    ObjectNode pagedTree = Json.fromBytes(pagedConfig, ObjectNode.class);
+    for (String name : List.of("g1", "g2")) {
+      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
+      Files.move(pagedDisks.resolve(name), cluster.nodes.getDataDirectory(name));
+      Path configFile = cluster.getBundle(name).resolve(GatewayConfig.FILE_NAME);
+      ObjectNode config = Json.readFile(configFile, ObjectNode.class);
+      config.set("format_version", pagedTree.get("format_version"));
+      config.set("shard_settings", pagedTree.get("shard_settings"));
+      Json.writeFileDurably(configFile, config);
+    }
+    cluster.convertCluster(InProcessCluster.OPTIONS);
+    VaultClient client = cluster.startGateways();
+    assertRecords(client);
+    assertThat(client.get("small/0")).isEmpty();
+  }
+
+  private static InProcessCluster openArchive(PostgresqlServer server) throws IOException {
+    var options =
+        StoredDataFixture.createOptions()
+            .setPostgresqlProvider(2, PostgresqlServer.describeConnection(server.getPort()));
+    return new InProcessCluster(
+        StoredDataFixture.extractCluster(ARCHIVE, options), new LocalClusterOptions());
+  }
+
+  private Contents loadContents(InProcessCluster cluster) throws IOException {
+    var contents = Json.readFile(cluster.getDirectory().resolve("contents.json"), Contents.class);
+    var database =
+        cluster
+            .createReaderEnvironment(cluster.getTransport())
+            .membership()
+            .listActiveNodes(2)
+            .getFirst();
+    GatewayConfig config = GatewayConfig.load(cluster.getBundle("g0"));
+    try (var loader = new PostgresqlStorageTransport(config, new InMemoryDatabaseRegistry(), 1)) {
+      for (Request.Put put : contents.puts()) {
+        Polling.Condition isStored =
+            () ->
+                loader.sendAsync(database, put, InProcessCluster.TIMEOUT.toNanos()).join()
+                    instanceof Response.Done;
+        assertThat(Polling.waitUntil(InProcessCluster.TIMEOUT, isStored)).isTrue();
+      }
+    }
+    contents
+        .records()
+        .forEach(
+            (id, entry) -> {
+              byte[] body = new byte[entry.bodyBytes()];
+              new Random(body.length).nextBytes(body);
+              expectedRecords.put(id, new StoredRecord(body, entry.etag(), entry.mediaType()));
+            });
+    return contents;
+  }
+
+  /** The operator has edited the version of a bundle, and has emptied its disk. */
   private static void checkAttemptIsNotRecovered(InProcessCluster cluster) {
     ObjectNode tree = Json.MAPPER.valueToTree(GatewayConfig.load(cluster.getBundle("g0")));
     tree.put("data_directory", cluster.getDirectory().resolve("empty-disk").toString());
-    tree.withObjectProperty("shard_settings").put("engine", "oblivious").put("pad_format", "seed");
+    tree.put("format_version", GatewayConfig.FORMAT_VERSION);
     var configs = List.of(Json.MAPPER.convertValue(tree, GatewayConfig.class));
     var options = new GatewayRecovery.Options(Set.of(), false, true, true);
     assertThatThrownBy(
@@ -133,68 +192,9 @@ class InterruptedConversionTest {
     public void onShardRestored(int shard, RestoredShard restored) {}
   }
 
-  /** All gateways run on paged disks and bundles, and then one returns to its current disk. */
-  private void checkOldDisksLoseNothing(InProcessCluster cluster, Path oldDisks, byte[] pagedConfig)
-      throws Exception {
-    var settings = Json.fromBytes(pagedConfig, ObjectNode.class).get("shard_settings");
-    Path currentDisks = copyGatewayDisks(cluster, "converted-disks");
-    cluster.deleteGatewayDisks();
-    for (String name : cluster.nodes.getGatewayNames()) {
-      Files.move(oldDisks.resolve(name), cluster.nodes.getDataDirectory(name));
-      Path configFile = cluster.getBundle(name).resolve(GatewayConfig.FILE_NAME);
-      ObjectNode config = Json.readFile(configFile, ObjectNode.class);
-      config.set("shard_settings", settings);
-      Json.writeFileDurably(configFile, config);
-    }
-    cluster.assertRecoveryIsRequired();
-    DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory("g0"));
-    Files.move(currentDisks.resolve("g0"), cluster.nodes.getDataDirectory("g0"));
-    // The other logs have grown, which is no reason to give up the only current disk.
-    cluster.convertCluster(InProcessCluster.OPTIONS);
-    VaultClient client = cluster.startGateways();
-    assertRecords(client);
-    assertThat(client.get("small/0")).isEmpty();
-  }
-
-  private void storeRecords(VaultClient client) {
-    for (int index = 0; index < 20; index++) {
-      storeRecord(client, "small/" + index, 50 * index, WriteOptions.UNCONDITIONAL);
-    }
-    storeRecord(client, "json", 900, WriteOptions.UNCONDITIONAL.withMediaType("application/json"));
-    // The media type of this record continues in a further entry.
-    storeRecord(client, "long", 890, WriteOptions.UNCONDITIONAL.withMediaType(LONG_MEDIA_TYPE));
-    // This record exceeds one log batch of the oblivious engine.
-    storeRecord(client, "large", 300_000, WriteOptions.UNCONDITIONAL.withMediaType("image/png"));
-  }
-
-  private void storeRecord(VaultClient client, String id, int bodyBytes, WriteOptions options) {
-    byte[] body = new byte[bodyBytes];
-    new Random(bodyBytes).nextBytes(body);
-    String etag = client.put(id, body, options).etag();
-    String mediaType =
-        Objects.requireNonNullElse(options.mediaType(), StoredRecord.DEFAULT_MEDIA_TYPE);
-    expectedRecords.put(id, new StoredRecord(body, etag, mediaType));
-  }
-
-  /** Concurrent stores mix their fragments. */
-  private void storeInterleavedRecords(VaultClient client) {
-    IntStream.range(0, 12)
-        .parallel()
-        .forEach(
-            index ->
-                storeRecord(client, "mixed/" + index, 20_000 + index, WriteOptions.UNCONDITIONAL));
-  }
-
   /** Each record that begins while another is incomplete must wait for a later scan. */
   private void checkReaderWithoutBuffer(InProcessCluster cluster) throws Exception {
-    GatewayConfig config = GatewayConfig.load(cluster.getBundle("g0"));
-    var environment =
-        new ReaderEnvironment(
-            0,
-            config.shardSettings(),
-            cluster.keyring,
-            MembershipFile.read(config.membershipFile()),
-            cluster.getTransport());
+    var environment = cluster.createReaderEnvironment(cluster.getTransport());
     StoredLog newest = null;
     for (Path bundle : cluster.listGatewayBundles()) {
       StoredLog log =
@@ -257,10 +257,11 @@ class InterruptedConversionTest {
     for (CommitStep step : CommitStep.values()) {
       interruptAt(cluster, step);
       if (step == CommitStep.COMMIT_FORMAT || step == CommitStep.SEED_GROUPS) {
-        // While g1 can still start with the paged engine, g0 must not start with the new one.
+        // While g1 can still start with the earlier release, g0 must not start with this one.
         String name = step == CommitStep.COMMIT_FORMAT ? "g0" : "g1";
         GatewayConfig config = GatewayConfig.load(cluster.getBundle(name));
-        assertThatThrownBy(() -> DataDirectory.open(config)).hasMessageContaining("unfinished");
+        assertThatThrownBy(() -> DataDirectory.open(config))
+            .hasMessageContaining("upgrade convert");
       }
     }
     try (var conversion =
@@ -286,23 +287,8 @@ class InterruptedConversionTest {
     }
   }
 
-  private static Path copyGatewayDisks(InProcessCluster cluster, String name) throws IOException {
-    Path copy = Files.createDirectory(cluster.getDirectory().resolve(name));
-    for (String gateway : cluster.nodes.getGatewayNames()) {
-      String source = cluster.nodes.getDataDirectory(gateway).toString();
-      CommandResult.run(new ProcessBuilder("cp", "-a", source, copy.toString()), new byte[0])
-          .assertSuccess();
-    }
-    return copy;
-  }
-
   private static ApiResponse postJson(VaultClient client, String path, Object body) {
     return client.call(ApiRequest.of("POST", path).withBody(Json.toBytes(body)));
-  }
-
-  private static String issueCredential(VaultClient client) {
-    var grant = Map.of("name", "lab", "rights", List.of("READ"));
-    return postJson(client, "/v1/admin/credentials", grant).parseJson().path("token").asText();
   }
 
   private static void checkCredential(InProcessCluster cluster, String token) throws IOException {

@@ -87,9 +87,9 @@ class KeyRotationTest {
     GatewayConfig config = loadConfig(cluster, "g0");
     byte[] keyring = config.keyWrapping().readSecret(config.keyringFile());
     byte[] secret = Arrays.copyOfRange(keyring, keyring.length - KEY_BYTES, keyring.length);
-    // The oblivious engine's is the second half of a slot key of shard 1, which g1 leads.
-    String purpose = TestCluster.IS_OBLIVIOUS ? "vadelma/1/slot/1/0/0" : "vadelma/1/label/0";
-    int length = TestCluster.IS_OBLIVIOUS ? 2 * KEY_BYTES : KEY_BYTES;
+    // The derived key is the second half of a slot key of shard 1, which g1 leads.
+    String purpose = "vadelma/1/slot/1/0/0";
+    int length = 2 * KEY_BYTES;
     var parameters =
         HKDFParameterSpec.expandOnly(
             new SecretKeySpec(secret, "Generic"), purpose.getBytes(UTF_8), length);

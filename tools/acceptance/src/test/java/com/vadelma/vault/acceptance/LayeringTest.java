@@ -12,16 +12,11 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.crypto.PageEntry;
-import com.vadelma.vault.directory.RecordLocation;
-import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.records.RecordTable;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.RecordLocator;
-import com.vadelma.vault.shard.store.extents.ShardKeys;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,23 +24,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LayeringTest {
   private static final String ROOT = "com.vadelma.vault.";
-  private static final String SHARD = ROOT + "shard.";
+  private static final String ENGINE = ROOT + "engine.";
   private static final DescribedPredicate<JavaClass> RECORD_TYPES =
       JavaClass.Predicates.belongToAnyOf(
-              RecordTag.class,
-              RecordTable.class,
-              RecordLocation.class,
-              RecordLocator.class,
-              PageEntry.class,
-              Operation.class,
-              RecordCache.class)
+              RecordTag.class, RecordTable.class, RecordLocator.class, Operation.class)
           .or(JavaClass.Predicates.assignableTo(Outcome.class))
-          .or(JavaClass.Predicates.resideInAnyPackage(SHARD + "records..", SHARD + "rounds.."));
+          .or(JavaClass.Predicates.resideInAnyPackage(ENGINE + "records..", ENGINE + "cache.."));
   private static final DescribedPredicate<JavaClass> PROVIDER_TYPES =
-      JavaClass.Predicates.resideInAnyPackage(ROOT + "protocol..", SHARD + "store.nodes..")
-          .or(
-              JavaClass.Predicates.belongToAnyOf(
-                  Membership.StorageMember.class, Keyring.class, ShardKeys.class));
+      JavaClass.Predicates.resideInAnyPackage(ROOT + "protocol..", ROOT + "storage.nodes..")
+          .or(JavaClass.Predicates.belongToAnyOf(Membership.StorageMember.class));
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -96,22 +83,6 @@ class LayeringTest {
         .check(CLASSES);
   }
 
-  @ParameterizedTest(name = "shard.{0} may use [{1}]")
-  @CsvSource({
-    "api, ''",
-    "core, api",
-    "store.nodes, api core",
-    "store.extents, api core store.nodes",
-    "store.backup, api core store.nodes store.extents",
-    "store.pages, api core store.nodes store.extents store.backup",
-    "records, api core store.pages",
-    "split, api core records",
-    "rounds, api core store.extents store.pages records"
-  })
-  void shardPackageUsesOnlyThoseBelowIt(String name, String allowedNames) {
-    checkPackages(SHARD, name, allowedNames);
-  }
-
   @ParameterizedTest(name = "consensus{0} may not use [{1}]")
   @CsvSource({"'', transport ratis group", ".transport, ratis group", ".ratis, group"})
   void consensusPackageUsesOnlyThoseBelowIt(String name, String higherNames) {
@@ -136,30 +107,27 @@ class LayeringTest {
   /** No request to a provider can depend on a record if the code that sends it has none. */
   @Test
   void codeThatTalksToProvidersCannotNameARecordAnOperationOrTheCache() {
-    checkNamesNo(RECORD_TYPES, SHARD + "store..");
+    checkNamesNo(RECORD_TYPES, ROOT + "storage..");
   }
 
   /** No record can reach a provider unsealed if the code that has one cannot send a request. */
   @Test
-  void codeThatKnowsRecordsCannotNameANodeTheProtocolOrAKey() {
-    checkNamesNo(PROVIDER_TYPES, SHARD + "records..", SHARD + "rounds..");
+  void codeThatKnowsRecordsCannotNameANodeOrTheProtocol() {
+    checkNamesNo(PROVIDER_TYPES, ENGINE + "records..", ENGINE + "cache..", ENGINE + "rounds..");
   }
 
   @Test
   void privacyRulesFailOnTheOtherSideOfTheBoundary() {
-    assertThatThrownBy(() -> checkNamesNo(RECORD_TYPES, SHARD + "records.."))
-        .hasMessageContainingAll("RecordTag", "Operation", "RecordCache", "PageEntry");
-    assertThatThrownBy(() -> checkNamesNo(PROVIDER_TYPES, SHARD + "store.."))
-        .hasMessageContainingAll("StorageNode", "Request", "Keyring");
+    assertThatThrownBy(() -> checkNamesNo(RECORD_TYPES, ENGINE + "records.."))
+        .hasMessageContainingAll("RecordTag", "Operation", "Outcome");
+    assertThatThrownBy(() -> checkNamesNo(PROVIDER_TYPES, ROOT + "storage.."))
+        .hasMessageContainingAll("StorageNode", "Request");
   }
 
-  /** {@code BackupFormat} stores the directory's opaque bytes as the one entry of each page. */
   private static void checkNamesNo(DescribedPredicate<JavaClass> types, String... packages) {
     noClasses()
         .that()
         .resideInAnyPackage(packages)
-        .and()
-        .doNotHaveSimpleName("BackupFormat")
         .should()
         .dependOnClassesThat(types)
         .check(CLASSES);

@@ -10,9 +10,11 @@ import com.vadelma.vault.client.RecordLimits;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
-import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.crypto.PageCodec;
+import com.vadelma.vault.crypto.MediaType;
+import com.vadelma.vault.crypto.RecordCipher;
+import com.vadelma.vault.directory.extents.StoredArray;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,10 @@ class LimitsTest {
   @Test
   void bodiesFromEmptyTo16MibWorkThroughCurlAndTheCli() throws IOException {
     String id = "size/0";
-    int capacity = PageCodec.getFragmentCapacity(ShardSettings.DEFAULT.pageBytes(), id.length());
+    int capacity =
+        StoredArray.SHARE_BYTES
+            - RecordCipher.computeCiphertextBytes(
+                id.getBytes(StandardCharsets.UTF_8), new byte[0], MediaType.NONE);
     String url = cluster.getUrl(0, RECORDS + id);
     for (int size : new int[] {0, 1, capacity - 1, capacity, capacity + 1}) {
       byte[] body = TestCluster.generateRecords("size", 1, size, size).get(id);

@@ -3,16 +3,11 @@ package com.vadelma.vault.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.DurableFiles;
-import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.crypto.ArrayLabels;
-import com.vadelma.vault.crypto.ItemId;
-import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.Map;
 import java.util.Random;
@@ -28,11 +23,7 @@ class LyingNodeTest {
     try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(1))) {
       Map<String, byte[]> records = TestCluster.generateRecords("before", 100, 2000, 1);
       cluster.storeRecords(records);
-      if (TestCluster.IS_OBLIVIOUS) {
-        storeInventedExtents(cluster);
-      } else {
-        storeInventedPagedExtents(cluster);
-      }
+      storeInventedExtents(cluster);
 
       // A new leader lists the nodes before it serves.
       cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
@@ -81,37 +72,5 @@ class LyingNodeTest {
         assertThat(storage.call(LYING_NODE, put)).isInstanceOf(Response.Done.class);
       }
     }
-  }
-
-  /**
-   * Two thirds of the labels decode to shard 0 and a valid kind. The keys only save the 2^23 random
-   * labels that a node needs for each of those.
-   */
-  private static void storeInventedPagedExtents(TestCluster cluster) throws IOException {
-    GatewayConfig config = GatewayConfig.load(cluster.nodes.getNode("g0").bundleDirectory());
-    Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
-    LabelCipher cipher = LabelCipher.forExtents(keyring, 0);
-    long owner = computeLabel(cipher, new ItemId(ItemId.KIND_OWNER, 0, 0, 0)).high();
-    int[] kinds = {ItemId.KIND_DATA, ItemId.KIND_BACKUP, 0xff};
-    var random = new Random(1);
-    try (var storage = new StorageClient(cluster.nodes, "g0")) {
-      for (int index = 0; index < INVENTED_EXTENT_COUNT; index++) {
-        var id =
-            new ItemId(
-                kinds[index % kinds.length],
-                0,
-                random.nextLong(1L << ItemId.EPOCH_BITS),
-                random.nextLong(1L << 48));
-        Request.Put shares = StorageClient.createPut(random, 2);
-        var put =
-            new Request.Put(owner, computeLabel(cipher, id), shares.labels(), shares.shares());
-        assertThat(storage.call(LYING_NODE, put)).isInstanceOf(Response.Done.class);
-      }
-    }
-  }
-
-  private static Label computeLabel(LabelCipher cipher, ItemId id) {
-    var bytes = ByteBuffer.wrap(cipher.computeLabel(id));
-    return new Label(bytes.getLong(), bytes.getLong());
   }
 }

@@ -51,7 +51,7 @@ class MembershipExitCodeTest {
       server.createContext(
           "/v1/cluster", exchange -> sendJson(exchange, 200, createReport(backlogCount)));
       server.createContext(
-          "/v1/admin/membership/check", exchange -> sendProblem(exchange, 404, "not_found"));
+          "/v1/admin/membership/check", exchange -> sendJson(exchange, 200, Map.of()));
       server.createContext(
           "/v1/admin/membership", exchange -> changeMembership(exchange, maxVersion));
       server.start();
@@ -117,22 +117,7 @@ class MembershipExitCodeTest {
   private ClusterReport createReport(int backlogCount) {
     var shard =
         new ClusterReport.ShardReport(
-            0,
-            "g0",
-            null,
-            List.of(),
-            List.of(),
-            true,
-            0,
-            0,
-            backlogCount,
-            0,
-            0,
-            0,
-            0,
-            0,
-            null,
-            null);
+            0, "g0", null, List.of(), List.of(), true, 0, 0, backlogCount, 0, 0, 0, null, null);
     return new ClusterReport(
         ClusterReport.Health.HEALTHY,
         true,

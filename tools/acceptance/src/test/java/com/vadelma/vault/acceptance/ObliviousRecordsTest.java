@@ -36,7 +36,7 @@ class ObliviousRecordsTest {
   @CsvSource({"full, 3", "seed, 6"})
   void everyByteOutlivesTheKillOfAllNodes(String padFormat, int nodesPerProvider)
       throws IOException {
-    var settings = new SettingsOverrides(Map.of("engine", "oblivious", "pad_format", padFormat));
+    var settings = new SettingsOverrides(Map.of("pad_format", padFormat));
     var options =
         TestCluster.createOptions()
             .setNodesPerProvider(nodesPerProvider)

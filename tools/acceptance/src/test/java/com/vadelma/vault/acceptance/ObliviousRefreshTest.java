@@ -18,8 +18,7 @@ import org.junit.jupiter.api.Test;
 class ObliviousRefreshTest {
   @Test
   void recordsOutliveAnErasureAKeyRetirementADrainAndARepair() throws IOException {
-    var settings =
-        Map.of("engine", "oblivious", "pad_format", "seed", "erasure_deadline_seconds", "20");
+    var settings = Map.of("pad_format", "seed", "erasure_deadline_seconds", "20");
     var options =
         TestCluster.createOptions()
             .setShardCount(1)

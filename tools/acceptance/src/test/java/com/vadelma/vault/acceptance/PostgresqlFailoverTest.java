@@ -54,7 +54,7 @@ class PostgresqlFailoverTest {
         TestCluster.start(
             TestCluster.createOptions()
                 .setShardCount(1)
-                .setShardSettings(new ShardSettings(4608, 3, 4000, 86_400, 60, 64, 16))
+                .setShardSettings(new ShardSettings(4000, 86_400, 60))
                 .setPostgresqlProvider(
                     0, new PostgresqlConnection(url, "vault", "unused", null, null)));
     cluster.storeRecords(RECORDS);

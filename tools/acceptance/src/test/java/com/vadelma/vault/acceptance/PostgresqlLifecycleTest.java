@@ -28,8 +28,7 @@ class PostgresqlLifecycleTest {
     var options =
         TestCluster.createOptions()
             .setShardCount(1)
-            .setShardSettings(
-                new ShardSettings(4608, 3, 4000, ERASURE_DEADLINE.toSeconds(), 60, 64, 16));
+            .setShardSettings(new ShardSettings(4000, ERASURE_DEADLINE.toSeconds(), 60));
     try (var server = PostgresqlServer.startPrimary();
         var cluster = TestCluster.start(options)) {
       Map<String, byte[]> records = TestCluster.generateRecords("stored", 200, 3000, 1);

@@ -68,7 +68,7 @@ class PostgresqlProviderTest {
                     // Puts RemoteSocketFactory on the gateways' class path.
                     .setGatewayMainClass(GatewayMain.class.getName())
                     .setShardCount(2)
-                    .setShardSettings(new ShardSettings(4608, 3, 4000, 86_400, 60, 64, 16))
+                    .setShardSettings(new ShardSettings(4000, 86_400, 60))
                     .setPostgresqlProvider(2, PostgresqlServer.describeConnection(single.getPort()))
                     .setPostgresqlProvider(
                         3,
@@ -291,14 +291,10 @@ class PostgresqlProviderTest {
     cluster.assertRecords(records);
     List<String> lengths =
         queryColumn(single, "SELECT DISTINCT length(share) FROM vadelma_v1_shares");
-    if (TestCluster.IS_OBLIVIOUS) {
-      assertThat(lengths)
-          .map(Integer::valueOf)
-          .contains(ARRAY_ITEM_BYTES)
-          .allMatch(PostgresqlProviderTest::isRoundedLength);
-    } else {
-      assertThat(lengths).containsExactly("4608");
-    }
+    assertThat(lengths)
+        .map(Integer::valueOf)
+        .contains(ARRAY_ITEM_BYTES)
+        .allMatch(PostgresqlProviderTest::isRoundedLength);
     assertThat(queryColumn(single, query + " WHERE position('Patient-Virtanen' IN share) > 0"))
         .isEmpty();
     var labels =

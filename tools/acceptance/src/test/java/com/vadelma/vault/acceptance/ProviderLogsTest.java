@@ -16,13 +16,7 @@ class ProviderLogsTest {
     CommandResult result =
         TestCluster.runVadelma(
             new byte[0],
-            List.of(
-                "verify",
-                "leakage",
-                "--set=engine=oblivious",
-                "--small",
-                "--runs=processes.*",
-                "--dir=" + directory));
+            List.of("verify", "leakage", "--small", "--runs=processes.*", "--dir=" + directory));
 
     System.out.print(result.getText());
     assertThat(result.assertSuccess().getText())

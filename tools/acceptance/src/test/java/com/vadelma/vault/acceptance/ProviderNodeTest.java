@@ -71,24 +71,15 @@ class ProviderNodeTest {
   }
 
   @Test
-  void peerMayOnlyReadAndAnotherProviderMayNotConnect() throws IOException {
+  void otherProviderNodesMayNotConnect() throws IOException {
     Request.Put put = StorageClient.createPut(random, 2);
     try (var _ = startNode(NODE);
         var peer = new StorageClient(cluster, "p0-n1");
         var stranger = new StorageClient(cluster, "p1-n0")) {
       gateway.call(NODE, put);
-      for (Request request :
-          List.of(
-              put,
-              StorageClient.createSlotsGet(put.labels(), 1, 1024),
-              new Request.Delete(List.of(put.extent())),
-              new Request.ListExtents(put.owner()),
-              new Request.Repair(put.owner(), put.extent(), List.of()))) {
-        assertThat(((Response.Rejected) peer.call(NODE, request)).reason())
-            .contains("only a gateway");
-      }
       var get = new Request.Get(put.labels());
-      assertThat(((Response.Shares) peer.call(NODE, get)).shares()).doesNotContainNull();
+      assertThat(((Response.Shares) gateway.call(NODE, get)).shares()).doesNotContainNull();
+      assertThat(peer.call(NODE, get)).isInstanceOf(Response.Unreachable.class);
       assertThat(stranger.call(NODE, get)).isInstanceOf(Response.Unreachable.class);
     }
   }

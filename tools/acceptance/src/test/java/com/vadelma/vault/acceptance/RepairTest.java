@@ -7,16 +7,12 @@ import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.crypto.ItemId;
-import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.provider.ShareReader;
 import com.vadelma.vault.provider.ShareReader.StoredShare;
-import com.vadelma.vault.shard.store.backup.BackupName;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -29,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +42,6 @@ class RepairTest {
 
   private static TestCluster cluster;
   private static StorageClient storage;
-  private static Keyring keyring;
   private static Map<String, byte[]> records;
 
   @BeforeAll
@@ -64,10 +58,8 @@ class RepairTest {
                             topology.nodes().stream()
                                 .filter(node -> !node.name().matches("p[13]-n6|p2-n[3-6]"))
                                 .toList()))
-                .setShardSettings(
-                    new ShardSettings(4608, 3, 4000, 86_400, REPLACEMENT_SECONDS, 64, 16)));
+                .setShardSettings(new ShardSettings(4000, 86_400, REPLACEMENT_SECONDS)));
     storage = new StorageClient(cluster.nodes, "g0");
-    keyring = new ProviderDisks(cluster.nodes).getKeyring();
     overwriteRecords();
   }
 
@@ -104,7 +96,6 @@ class RepairTest {
 
   /** The second loss leaves only four pieces of each stripe, two of which the repair wrote. */
   @Test
-  @ObliviousEngineOnly
   void stripesOfTwoEmptyNodesAreRewrittenAndSurviveTheLossOfTwoOthers() throws IOException {
     waitUntilRedundant(1);
     assertThat(listPieces(1).values()).anyMatch(labelsByNode -> labelsByNode.size() == 6);
@@ -120,24 +111,6 @@ class RepairTest {
   }
 
   @Test
-  @PagedEngineOnly
-  void twoEmptyNodesRebuildTheirPiecesFromTheOtherFour() throws IOException {
-    waitUntilRedundant(1);
-    Map<Label, List<Set<Label>>> originals = listPieces(1);
-    replaceDisks(List.of("p1-n0", "p1-n5"));
-    waitUntilRedundant(1);
-    Map<Label, List<Set<Label>>> rebuilt = listPieces(1);
-    // The sweep may delete an extent meanwhile.
-    originals.keySet().retainAll(rebuilt.keySet());
-    assertThat(originals.values()).anyMatch(labelsByNode -> labelsByNode.size() == 6);
-    originals.forEach(
-        (extent, labelsByNode) ->
-            assertThat(mergeLabels(rebuilt.get(extent)).containsAll(mergeLabels(labelsByNode)))
-                .as("all pieces of extent %s are back", extent)
-                .isTrue());
-  }
-
-  @Test
   void rolledBackNodeCatchesUpAndDropsDeletedExtents(@TempDir Path snapshot) throws IOException {
     String name = "p3-n0";
     Path directory = cluster.nodes.getDataDirectory(name);
@@ -147,7 +120,7 @@ class RepairTest {
     cluster.restoreNodes();
     var deletedLabels = new HashSet<>(oldLabels);
     waitUntil(
-        "the sweep deletes an old extent",
+        "a job deletes an old extent",
         () -> {
           overwriteRecords();
           return !countCopies(3).keySet().containsAll(oldLabels);
@@ -164,7 +137,6 @@ class RepairTest {
 
   /** No client reads the corrupt items, so only the scrub can start the repair. */
   @Test
-  @ObliviousEngineOnly
   void scrubFindsBitRotAndRepairRewritesEachCorruptExtent() throws IOException {
     String name = "p1-n1";
     waitUntilRedundant(1);
@@ -183,35 +155,6 @@ class RepairTest {
         () -> Collections.disjoint(listPieces(1).keySet(), corruptExtents));
     waitUntilRedundant(1);
     assertThat(cluster.sumMetric("vadelma_kept_extents")).as("extents with a lost slot").isZero();
-  }
-
-  @Test
-  @PagedEngineOnly
-  void scrubFindsBitRotAndRepairRestoresTheShare() throws IOException {
-    String name = "p1-n1";
-    waitUntilRedundant(1);
-    Map<StoredShare, byte[]> originals = corruptShares(name, listPieces(1).keySet());
-    waitUntil(
-        "the node reports it",
-        () -> Files.readString(cluster.nodes.getLogFile(name)).contains("corrupt share"));
-    waitUntilRedundant(1);
-    var servedShares = new AtomicReference<List<byte[]>>();
-    // The sweep may delete an extent meanwhile, and a corrupt backup extent is replaced. A missing
-    // label does not show that, since only one node of a stripe lists it.
-    waitUntil(
-        "each share is served again, or its extent is deleted at all nodes",
-        () -> {
-          Set<Label> extents = listPieces(1).keySet();
-          originals.keySet().removeIf(share -> !extents.contains(share.extent()));
-          servedShares.set(
-              readShares(name, originals.keySet().stream().map(StoredShare::label).toList()));
-          return !servedShares.get().contains(null);
-        });
-    assertThat(servedShares.get()).containsExactlyElementsOf(originals.values());
-    Map<Label, List<Set<Label>>> pieces = listPieces(1);
-    assertThat(originals.keySet())
-        .as("repaired pieces of stripes")
-        .anyMatch(share -> pieces.getOrDefault(share.extent(), List.of()).size() == 6);
   }
 
   @Test
@@ -241,8 +184,7 @@ class RepairTest {
 
   /**
    * Flips a bit in the first share of each of {@code extents}, and in every 50th after it, on the
-   * disk of node {@code name}. Returns the original bytes. That includes the newest data extents,
-   * which an idle shard does not sweep.
+   * disk of node {@code name}. Returns the original bytes.
    */
   private static Map<StoredShare, byte[]> corruptShares(String name, Set<Label> extents)
       throws IOException {
@@ -262,10 +204,6 @@ class RepairTest {
       }
     }
     return originals;
-  }
-
-  private static List<byte[]> readShares(String name, List<Label> labels) {
-    return ((Response.Shares) storage.call(name, new Request.Get(labels))).shares();
   }
 
   /** Waits until each extent has all its pieces and the backlog is empty. */
@@ -352,24 +290,12 @@ class RepairTest {
     var labels = new HashMap<Label, Set<Label>>();
     for (long owner : owners) {
       for (Response.ExtentSummary summary : StorageContract.listExtents(storage, name, owner)) {
-        if (isFallbackBatch(name, summary.extent())) {
-          continue;
-        }
         var listing =
             (Response.Labels) storage.call(name, new Request.ListLabels(summary.extent()));
         labels.put(summary.extent(), new HashSet<>(listing.labels()));
       }
     }
     return labels;
-  }
-
-  /** A fallback batch is never repaired, because the log segment repeats its content. */
-  private static boolean isFallbackBatch(String name, Label extent) {
-    ItemId id =
-        LabelCipher.forExtents(keyring, cluster.nodes.getNode(name).provider())
-            .decodeLabel(extent.toBytes());
-    return id.kind() == ItemId.KIND_BACKUP
-        && BackupName.fromItemId(id).kind() == BackupName.Kind.FALLBACK_BATCH;
   }
 
   private static void copyFiles(Path source, Path target) throws IOException {

@@ -3,7 +3,6 @@ package com.vadelma.vault.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.acceptance.ObservedGatewayMain.Page;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.ShardSettings;
@@ -34,7 +33,7 @@ class SharesTest {
   private static final int BODY_BYTES = 2000;
 
   /** Has 1.3 times the bytes of the least cache. */
-  private static final int UNCACHED_RECORD_COUNT = TestCluster.IS_OBLIVIOUS ? 2800 : RECORD_COUNT;
+  private static final int UNCACHED_RECORD_COUNT = 2800;
 
   /** A tiny shard's eviction period and lag, and as much again for the backup's delay. */
   private static final int MAX_PINNED_STEPS = 4096;
@@ -57,29 +56,6 @@ class SharesTest {
 
   @Test
   @Order(1)
-  @PagedEngineOnly
-  void fourSharesFromTheDisksOpenAndAnyThreeDoNot() throws IOException {
-    byte[] body = "a diagnosis that no provider may read".getBytes(UTF_8);
-    cluster.client.put("Condition/1", body);
-    Page page = disks.findPages("Condition/1").getLast();
-    List<byte[]> shares = disks.readShares(page);
-
-    assertThat(shares)
-        .hasSize(4)
-        .allMatch(share -> share.length == ShardSettings.DEFAULT.pageBytes());
-    assertThat(disks.openPage(page, shares).orElseThrow())
-        .singleElement()
-        .satisfies(entry -> assertThat(entry.data()).isEqualTo(body));
-    for (int omitted = 0; omitted < shares.size(); omitted++) {
-      var threeShares = new ArrayList<>(shares);
-      threeShares.remove(omitted);
-      assertThat(disks.openPage(page, threeShares)).isEmpty();
-    }
-  }
-
-  @Test
-  @Order(1)
-  @ObliviousEngineOnly
   void fourSharesOfTheLogOrOfArraysOpenAndAnyThreeDoNot() throws IOException {
     byte[] body = "a diagnosis that no provider may read".getBytes(UTF_8);
     cluster.client.put("Condition/1", body);
@@ -121,10 +97,8 @@ class SharesTest {
           .isLessThan((ProviderDisks.CAPACITY_MIB << 20) / 2);
     }
     cluster.assertRecords(generateVersion(passCount - 1, RECORD_COUNT));
-    if (TestCluster.IS_OBLIVIOUS) {
-      assertThat(ProviderDisks.computeWrittenMibPerNode(cluster))
-          .isGreaterThan(2.0 * ProviderDisks.CAPACITY_MIB);
-    }
+    assertThat(ProviderDisks.computeWrittenMibPerNode(cluster))
+        .isGreaterThan(2.0 * ProviderDisks.CAPACITY_MIB);
   }
 
   @Test

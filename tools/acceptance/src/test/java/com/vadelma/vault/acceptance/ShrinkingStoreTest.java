@@ -14,14 +14,12 @@ class ShrinkingStoreTest {
   private static final Duration IDLE_DURATION = Duration.ofSeconds(4);
 
   /**
-   * On the oblivious engine, the slots at all providers that docs/operations.md bounds: twice the
-   * arrays of 3,100 blocks in 32 closing partitions, and the log. On the paged one, the bound of
-   * docs/architecture.md for the sweep's least target of 4,096 slots.
+   * The slots at all providers that docs/operations.md bounds: twice the arrays of 3,100 blocks in
+   * 32 closing partitions, and the log.
    */
-  private static final int MAX_STORED_SLOTS = TestCluster.IS_OBLIVIOUS ? 220_000 : 12_970;
+  private static final int MAX_STORED_SLOTS = 220_000;
 
-  private static final String WRITE_METRIC =
-      TestCluster.IS_OBLIVIOUS ? "vadelma_slots_written_total" : "vadelma_pages_written";
+  private static final String WRITE_METRIC = "vadelma_slots_written_total";
 
   @Test
   void writesStopAndSpaceReturnsAfterDeletes() throws IOException, InterruptedException {

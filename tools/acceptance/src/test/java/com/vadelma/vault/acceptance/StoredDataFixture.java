@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.ChecksummedFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.SettingsOverrides;
@@ -34,9 +35,10 @@ final class StoredDataFixture {
 
   static final Set<String> DELETED_IDS = Set.of(DELETED_ID, FALLBACK_DELETE_ID);
 
-  /** Gives segment files of 256 KiB, so that some are full and end with a summary. */
-  private static final long PROVIDER_CAPACITY_MIB = 31;
+  /** The archives of releases 0.1.0 to 0.4.0 were written with 31 MiB. */
+  private static final long PROVIDER_CAPACITY_MIB = 1024;
 
+  /** Most of these no longer apply, and must stop no upgrade. */
   private static final Map<String, Integer> SETTINGS =
       Map.of(
           "page_bytes",
@@ -64,8 +66,7 @@ final class StoredDataFixture {
     return TestCluster.createOptions()
         .setNodesPerProvider(null)
         .setProviderCapacityMib(PROVIDER_CAPACITY_MIB)
-        .overrideSettings(Json.MAPPER.convertValue(SETTINGS, SettingsOverrides.class))
-        .overrideSettings(new SettingsOverrides(Map.of("engine", "paged")));
+        .overrideSettings(Json.MAPPER.convertValue(SETTINGS, SettingsOverrides.class));
   }
 
   /** Returns the live records: small, empty and multi-page ones. */
@@ -82,7 +83,8 @@ final class StoredDataFixture {
     Files.writeString(
         directory.resolve(CLUSTER_ID_FILE), readState(directory).get(CLUSTER_ID_KEY).asText());
     Json.writeFileDurably(
-        directory.resolve(FIXED_SETTINGS_FILE), readState(directory).retain("shard_count"));
+        directory.resolve(FIXED_SETTINGS_FILE),
+        readState(directory).retain("shard_count", "pad_format"));
     Files.createDirectories(archive.getParent());
     runTar(
         directory,
@@ -113,9 +115,30 @@ final class StoredDataFixture {
     ObjectNode state = readState(directory);
     state.put(CLUSTER_ID_KEY, Files.readString(directory.resolve(CLUSTER_ID_FILE)));
     state.put("shard_count", FIRST_SHARD_COUNT);
-    state.setAll(readOptionalFile(directory.resolve(FIXED_SETTINGS_FILE)));
-    Json.writeFileDurably(getStateFile(directory), state);
+    ObjectNode fixedSettings = readOptionalFile(directory.resolve(FIXED_SETTINGS_FILE));
+    if (!fixedSettings.has("pad_format")) {
+      restoreEarlierFormat(state);
+    }
+    Json.writeFileDurably(getStateFile(directory), state.setAll(fixedSettings));
+    Deployment.open(directory).writeBundles();
     return directory;
+  }
+
+  /**
+   * Makes the cluster in {@code directory} one that release 0.4.0 has created, and never started.
+   */
+  static void restoreEarlierFormat(Path directory) throws IOException {
+    Json.writeFileDurably(getStateFile(directory), restoreEarlierFormat(readState(directory)));
+    Deployment.open(directory).writeBundles();
+  }
+
+  private static ObjectNode restoreEarlierFormat(ObjectNode state) {
+    return state
+        .put("format_version", 2)
+        .put("page_bytes", 512)
+        .put("pad_seed_bytes", 0)
+        .put("data_pieces", 1)
+        .without("pad_format");
   }
 
   /** Returns the archived ETags by record id. */

@@ -7,6 +7,7 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.deployment.Topology;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -24,13 +26,15 @@ class StoredDataFixtureWriter {
   /**
    * Stores the records under two key generations and kills the cluster, so that the last ones are
    * only in the write-ahead log. Extents have three copies at provider 3, and stripes at the
-   * others. The providers also hold a backup of the credentials, and the shard has been split.
+   * others. The providers also hold a backup of the credentials, and the shard has been split. Pads
+   * are seeds, which keeps the archive small.
    */
   @Test
   void writeFixture() throws IOException {
     LocalClusterOptions options =
         StoredDataFixture.createOptions()
             .setShardCount(1)
+            .overrideSettings(new SettingsOverrides(Map.of("pad_format", "seed")))
             .setTopologyEditor(StoredDataFixtureWriter::putLastProviderOnThreeMachines);
     Path directory = TestCluster.createDirectory();
     ObjectNode etags = Json.MAPPER.createObjectNode();
@@ -54,7 +58,7 @@ class StoredDataFixtureWriter {
           Json.fromBytes(
               cluster.client.call(ApiRequest.of("GET", "/v1/cluster")).getBody(),
               ClusterReport.class);
-      assertThat(cluster.sumMetric("vadelma_flushes_total")).isPositive();
+      assertThat(cluster.sumMetric("vadelma_finished_jobs_total")).isPositive();
       deleteThroughFallbackBatch(cluster);
       cluster.nodes.killAll();
 

@@ -1,15 +1,26 @@
 package com.vadelma.vault.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.vadelma.vault.client.StoredRecord;
+import com.vadelma.vault.acceptance.InProcessCluster.Format;
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.deployment.LocalCluster;
+import com.vadelma.vault.directory.Handover;
+import com.vadelma.vault.engine.backup.ShardRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -21,52 +32,70 @@ class StoredDataTest {
 
   @ParameterizedTest
   @MethodSource("listArchives")
-  void archivedClusterServesEveryRecordAndAcceptsNewOnes(Path archive) throws IOException {
-    checkCluster(StoredDataFixture.extractCluster(archive, StoredDataFixture.createOptions()));
+  void archivedClusterServesEveryRecordAndAcceptsNewOnes(Path archive) throws Exception {
+    try (var cluster = InProcessCluster.openFixture(archive)) {
+      if (cluster.nodes.getDeployment().needsConversion()) {
+        var pagedExtents = cluster.listExtents(Format.PAGES);
+        assertThatThrownBy(cluster::startGateways).hasMessageContaining("vadelma upgrade convert");
+        cluster.convertCluster(InProcessCluster.OPTIONS);
+        assertThat(cluster.listExtents(Format.PAGES)).isNotEmpty().isEqualTo(pagedExtents);
+      }
+      checkCluster(cluster);
+    }
   }
 
   @ParameterizedTest
   @MethodSource("listArchives")
   void archivedBackupRestoresEveryRecordAndDelete(Path archive) throws IOException {
-    Path directory = StoredDataFixture.extractCluster(archive, StoredDataFixture.createOptions());
-    try (var nodes = LocalCluster.open(directory, StoredDataFixture.createOptions())) {
-      for (String name : nodes.getGatewayNames()) {
-        DurableFiles.deleteRecursively(nodes.getDataDirectory(name));
-      }
+    try (var cluster = InProcessCluster.openFixture(archive)) {
+      cluster.deleteGatewayDisks();
       // Without UNPAUSED_NODE_NAME, only the fallback batch holds the last delete.
-      var providerNodes =
-          nodes.getNodes().stream()
-              .filter(node -> !node.hasGatewayRole())
-              .filter(node -> !node.name().equals(StoredDataFixture.UNPAUSED_NODE_NAME))
-              .toList();
-      for (var node : providerNodes) {
-        nodes.startNode(node.name());
+      cluster.stopProvider(StoredDataFixture.UNPAUSED_NODE_NAME);
+      TestCluster.runRecover(cluster.nodes).assertSuccess();
+      cluster.startProvider(StoredDataFixture.UNPAUSED_NODE_NAME);
+
+      if (archive.endsWith("0.4.0.tar.xz")) {
+        var membership =
+            MembershipFile.read(GatewayConfig.load(cluster.getBundle("g0")).membershipFile());
+        var parent =
+            ShardRecovery.recoverShard(0, cluster.keyring, membership, cluster.getTransport());
+        assertThat(parent.state().directory().getOwnership().listFinishedHandovers())
+            .extracting(Handover::child)
+            .containsExactly(1);
       }
-      for (var node : providerNodes) {
-        nodes.waitUntilListening(node.name());
-      }
-      TestCluster.runRecover(nodes).assertSuccess();
+      checkCluster(cluster);
     }
-    checkCluster(directory);
   }
 
-  private static void checkCluster(Path directory) throws IOException {
-    try (var cluster = TestCluster.start(directory, StoredDataFixture.createOptions())) {
-      cluster.assertRecords(StoredDataFixture.generateRecords());
-      for (var entry : StoredDataFixture.readEtags(directory).properties()) {
-        assertThat(cluster.client.get(entry.getKey()).map(StoredRecord::etag))
-            .as(entry.getKey())
-            .contains(entry.getValue().asText());
-      }
-      for (String id : StoredDataFixture.DELETED_IDS) {
-        assertThat(cluster.client.get(id)).as(id).isEmpty();
-      }
+  @Test
+  void clusterStartConvertsTheFirstReleaseByItself() throws IOException {
+    Path archive = StoredDataFixture.DIRECTORY.resolve("0.1.0.tar.xz");
+    Path directory = StoredDataFixture.extractCluster(archive, StoredDataFixture.createOptions());
+    try (var nodes = LocalCluster.attach(directory, TestCluster.createOptions())) {
+      var arguments = List.of("cluster", "start", "--dir=" + directory, "--set=pad_format=seed");
+      assertThat(TestCluster.runVadelma(new byte[0], arguments).assertSuccess().errorText())
+          .contains("shard 1: converted", "space_factor] no longer apply");
 
-      Map<String, byte[]> updates = TestCluster.generateRecords("Patient", 50, 700, 5);
-      cluster.storeRecords(updates);
-      cluster.assertRecords(updates);
-      // The archived admin credential does not name the monitor right.
-      assertThat(cluster.sumMetric("vadelma_led_shards")).isPositive();
+      assertThat(nodes.getDeployment().needsConversion()).isFalse();
+      ClientConfig config = ClientConfig.readClusterFile(nodes.getClusterFile());
+      try (var client = new VaultClient(config.setRetryTimeout(Duration.ofMinutes(1)))) {
+        InProcessCluster.assertFixtureRecords(client, directory);
+      }
+    } finally {
+      DurableFiles.deleteRecursively(directory);
     }
+  }
+
+  private static void checkCluster(InProcessCluster cluster) throws IOException {
+    VaultClient client = cluster.startGateways();
+    cluster.waitUntilPagedExtentsAreDeleted();
+    InProcessCluster.assertFixtureRecords(client, cluster.getDirectory());
+    Map<String, byte[]> updates = TestCluster.generateRecords("Patient", 50, 700, 5);
+    TestCluster.runForEachId(updates.keySet(), id -> client.putAsync(id, updates.get(id)));
+    updates.forEach(
+        (id, body) -> assertThat(client.get(id).orElseThrow().body()).as(id).isEqualTo(body));
+    // The archived admin credential does not name the monitor right.
+    assertThat(client.call(ApiRequest.of("GET", "/metrics")).getText())
+        .contains("vadelma_led_shards");
   }
 }

@@ -8,7 +8,6 @@ import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.PemFiles;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Program;
@@ -35,9 +34,6 @@ import javax.net.ssl.TrustManager;
  * cluster intact use {@link SharedCluster}; others start their own.
  */
 final class TestCluster implements AutoCloseable {
-  /** Whether new clusters get the oblivious engine. */
-  static final boolean IS_OBLIVIOUS =
-      ShardSettings.DEFAULT.engine() == ShardSettings.Engine.OBLIVIOUS;
 
   private static final int MAX_IN_FLIGHT = 128;
 

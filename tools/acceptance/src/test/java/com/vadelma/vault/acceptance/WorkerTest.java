@@ -26,8 +26,7 @@ class WorkerTest {
         TestCluster.createOptions()
             .setShardCount(1)
             .setWorkerCount(1)
-            .overrideSettings(
-                new SettingsOverrides(Map.of("engine", "oblivious", "pad_format", "seed")));
+            .overrideSettings(new SettingsOverrides(Map.of("pad_format", "seed")));
     try (var cluster = TestCluster.start(options)) {
       ClusterFile description = cluster.nodes.getDescription();
       assertThat(cluster.nodes.getNode("w0").role()).isEqualTo("worker");

@@ -74,8 +74,8 @@ public final class BenchOptions {
       names = "--until-steady",
       paramLabel = "SECONDS",
       description =
-          "Before the first run, saturate the cluster until the sweep runs and stored pages have"
-              + " stopped growing, for at most this long.")
+          "Before the first run, saturate the cluster until extents are deleted and stored slots"
+              + " have stopped growing, for at most this long.")
   int steadyTimeoutSeconds;
 
   @Option(

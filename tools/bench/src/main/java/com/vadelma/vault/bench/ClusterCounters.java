@@ -107,13 +107,12 @@ record ClusterCounters(List<Map<String, Double>> counters, long storedSlots, lon
   /** Returns the share of fetches of existing records that needed no provider, or null. */
   @Nullable Double computeHitRate(ClusterCounters earlier) {
     Map<String, Long> increases = subtractCounters(earlier);
-    long hitCount =
-        increases.getOrDefault("cache_hits", 0L) + increases.getOrDefault("pool_hits", 0L);
+    long hitCount = increases.getOrDefault("cache_hits", 0L);
     long totalCount = hitCount + increases.getOrDefault("cache_misses", 0L);
     return totalCount == 0 ? null : (double) hitCount / totalCount;
   }
 
-  /** Returns whether the sweep has freed extents and stored pages have stopped growing. */
+  /** Returns whether extents were deleted and the stored slots have stopped growing. */
   boolean isSteadySince(ClusterCounters earlier) {
     return Objects.requireNonNullElse(subtractCounters(earlier).get("extents_deleted"), 0L) > 0
         && storedSlots > 0

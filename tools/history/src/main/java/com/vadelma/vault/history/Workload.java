@@ -37,10 +37,10 @@ public final class Workload {
   /**
    * Creates a workload on records that must not exist yet.
    *
-   * @param pageBytes body sizes are drawn around this size
+   * @param unitBytes body sizes are drawn around this size
    */
-  public Workload(long seed, String idPrefix, int recordCount, int pageBytes) {
-    this(seed, idPrefix, recordCount, source -> drawSize(source, pageBytes));
+  public Workload(long seed, String idPrefix, int recordCount, int unitBytes) {
+    this(seed, idPrefix, recordCount, source -> drawSize(source, unitBytes));
   }
 
   /** Creates a workload whose body sizes, in bytes, come from {@code drawSize}. */
@@ -105,15 +105,15 @@ public final class Workload {
         && (!answer.status().isDefinite() || random.nextInt(8) == 0);
   }
 
-  private static int drawSize(RandomGenerator random, int pageBytes) {
+  private static int drawSize(RandomGenerator random, int unitBytes) {
     int percentile = random.nextInt(100);
     if (percentile < 85) {
-      return random.nextInt(pageBytes / 2);
+      return random.nextInt(unitBytes / 2);
     }
     if (percentile < 95) {
-      return pageBytes - random.nextInt(128);
+      return unitBytes - random.nextInt(128);
     }
-    return pageBytes + random.nextInt((percentile < 99 ? 3 : 14) * pageBytes);
+    return unitBytes + random.nextInt((percentile < 99 ? 3 : 14) * unitBytes);
   }
 
   private @Nullable String drawCondition(String recordId, int percent) {

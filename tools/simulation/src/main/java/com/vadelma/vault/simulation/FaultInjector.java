@@ -259,7 +259,11 @@ public final class FaultInjector {
     recorder.recordEvent(wipes ? "wipe a provider" : "roll back a provider");
     for (SimulatedStorageNode node : drawProviderNodes()) {
       node.crash();
-      node.loseData(wipes ? node::wipeDisk : node::restoreDiskImage);
+      if (wipes) {
+        node.wipeDisk();
+      } else {
+        node.restoreDiskImage();
+      }
     }
   }
 

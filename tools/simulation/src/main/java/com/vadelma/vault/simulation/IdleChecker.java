@@ -2,7 +2,6 @@ package com.vadelma.vault.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.vadelma.vault.common.ShardSettings;
 import java.util.List;
 
 /**
@@ -25,17 +24,12 @@ public final class IdleChecker {
 
   /** Runs until no healthy node has received a put for {@link #QUIET_SECONDS}. */
   public void waitUntilWritesStop(long maxBytesPerNode) {
-    ShardSettings settings = cluster.scenario.settings();
-    // With a short erasure deadline, the sweep of the paged engine never stops for long.
-    boolean mustStop =
-        settings.engine() == ShardSettings.Engine.OBLIVIOUS
-            || settings.erasureDeadlineSeconds() > TIMEOUT_SECONDS;
     int quietSeconds = 0;
     for (int seconds = 0; quietSeconds < QUIET_SECONDS; seconds++) {
       long previousBytes = sumPutBytes();
       cluster.events.runFor(SECONDS.toNanos(1));
       long putBytes = sumPutBytes() - previousBytes;
-      quietSeconds = putBytes == 0 || !mustStop ? quietSeconds + 1 : 0;
+      quietSeconds = putBytes == 0 ? quietSeconds + 1 : 0;
       checkDiskUse(maxBytesPerNode);
       Invariant.WRITES_STOP.check(
           quietSeconds > 0 || seconds < TIMEOUT_SECONDS,

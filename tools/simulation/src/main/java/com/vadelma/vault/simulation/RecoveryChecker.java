@@ -1,10 +1,7 @@
 package com.vadelma.vault.simulation;
 
-import com.vadelma.vault.directory.Command;
-import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
-import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.api.Operation;
@@ -42,16 +39,6 @@ public final class RecoveryChecker {
     }
   }
 
-  void onCommandCommitted(Command command, Result result) {
-    if (command instanceof Command.Store store) {
-      onWriteCommitted(store.tag(), store.key(), result);
-    } else if (command instanceof Command.UnwrittenStore store) {
-      onWriteCommitted(store.tag(), store.key(), result);
-    } else if (command instanceof Command.Delete delete) {
-      onWriteCommitted(delete.tag(), delete.key(), result);
-    }
-  }
-
   private Write addVersion(RecordTag tag, long version) {
     List<Long> versions = committedVersions.computeIfAbsent(tag, _ -> new ArrayList<>());
     versions.add(version);
@@ -71,14 +58,6 @@ public final class RecoveryChecker {
     if (write != null) {
       acknowledgements.add(new Acknowledgement(write, nowNanos));
     }
-  }
-
-  void checkRestoredDirectory(Directory restored) {
-    checkRestoredVersions(
-        tag -> {
-          RecordLocation location = restored.getRecords().findRecord(tag);
-          return location == null ? Precondition.ABSENT : location.version();
-        });
   }
 
   /** {@code findVersion} returns a record's restored version, or {@link Precondition#ABSENT}. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplyForger {
   private static final int INVENTED_LABEL_COUNT = 8;
+  private static final int INVENTED_SHARE_BYTES = 3072;
   private static final long[] EXTREME_SIZES = {Long.MIN_VALUE, -1, 0, Long.MAX_VALUE};
 
   /** What the node falsifies. */
@@ -34,8 +35,7 @@ public final class ReplyForger {
     WRONG_SPACE,
     /** Reports a new incarnation in each reply. */
     FALSE_RESTARTS,
-    /** Blames the sources of each repair. */
-    FALSE_FORGERY_REPORTS,
+
     /** Answers half of the requests with a reply of another type. */
     WRONG_REPLY_TYPES,
     /** Rejects every get. */
@@ -56,7 +56,14 @@ public final class ReplyForger {
 
   static Set<Lie> drawLies(RandomGenerator random) {
     Set<Lie> lies = EnumSet.allOf(Lie.class);
-    lies.removeIf(_ -> random.nextBoolean());
+    lies.removeIf(
+        lie -> {
+          if (lie == Lie.WRONG_REPLY_TYPES) {
+            // This draw keeps the runs of the recorded seeds.
+            random.nextBoolean();
+          }
+          return random.nextBoolean();
+        });
     return lies;
   }
 
@@ -66,9 +73,6 @@ public final class ReplyForger {
       return reply instanceof Response.Labels
           ? new Response.Done(state)
           : new Response.Labels(state, List.of());
-    } else if (lies.contains(Lie.FALSE_FORGERY_REPORTS)
-        && (request instanceof Request.Repair || request instanceof Request.RepairStripes)) {
-      return new Response.Rejected(state, Request.Repair.SOURCES_DISAGREE);
     } else if (lies.contains(Lie.REJECTED_GETS)
         && (request instanceof Request.Get || request instanceof Request.GetSlots)) {
       return new Response.Rejected(state, "overloaded");
@@ -106,11 +110,14 @@ public final class ReplyForger {
   private List<byte @Nullable []> forgeShares(List<byte @Nullable []> shares) {
     List<byte @Nullable []> forged = new ArrayList<>(shares);
     if (lies.contains(Lie.INVENTED_SHARES)) {
-      int pieceBytes = cluster.scenario.settings().pageBytes();
+
       forged.replaceAll(
           _ -> {
             byte[] share =
-                new byte[random.nextInt(4) > 0 ? pieceBytes : random.nextInt(1, 2 * pieceBytes)];
+                new byte
+                    [random.nextInt(4) > 0
+                        ? INVENTED_SHARE_BYTES
+                        : random.nextInt(1, 2 * INVENTED_SHARE_BYTES)];
             random.nextBytes(share);
             return share;
           });

@@ -7,8 +7,6 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.history.Workload;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.provider.StorageSettings;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,11 +74,6 @@ public abstract class ShardCluster<G extends SimulatedReplica> {
   /** Returns the settings with which new storage nodes start. */
   protected StorageSettings getStorageSettings() {
     return SimulatedStorageNode.DEFAULT_SETTINGS;
-  }
-
-  /** Returns the fingerprints of the pieces on {@code disk}, if a checker tracks them. */
-  LongSet scanFingerprints(MemoryDisk disk) {
-    return new LongOpenHashSet();
   }
 
   protected void setKeyring(Keyring keyring) {

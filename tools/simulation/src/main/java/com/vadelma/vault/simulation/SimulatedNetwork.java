@@ -98,9 +98,7 @@ public final class SimulatedNetwork {
   public StorageTransport createTransport(String sender, SimulatedProcess process) {
     return (member, request, timeoutNanos, callback) -> {
       var exchange = new Exchange(sender, process, member, request, callback);
-      if (!nodesByName.containsKey(sender)) {
-        listener.onRequestSent(member, request);
-      }
+      listener.onRequestSent(member, request);
       process.schedule(timeoutNanos, exchange.timeout);
       sendMessage(sender, member.name(), exchange.getOneWayDelay(), exchange::deliverRequest);
     };
@@ -155,20 +153,16 @@ public final class SimulatedNetwork {
     }
 
     long getOneWayDelay() {
-      return nodesByName.containsKey(sender) ? 0 : providerDelayNanos[member.provider()] / 2;
+      return providerDelayNanos[member.provider()] / 2;
     }
 
     void deliverRequest() {
       SimulatedStorageNode node = Objects.requireNonNull(nodesByName.get(member.name()));
-      boolean isFromGateway = !nodesByName.containsKey(sender);
       node.handleRequest(
           request,
-          isFromGateway,
           response -> {
-            if (isFromGateway) {
-              listener.onResponseSent(member, request, response);
-            }
-            sendResponse(isFromGateway ? node.applyLies(request, response) : response);
+            listener.onResponseSent(member, request, response);
+            sendResponse(node.applyLies(request, response));
           });
     }
 

@@ -40,8 +40,6 @@ public final class SimulatedRaftLog {
   private @Nullable Member leader;
   private @Nullable StoredCheckpoint latestCheckpoint;
   private @Nullable StoredCheckpoint initialCheckpoint;
-  private boolean opensOldExtents;
-  private boolean omitsCopyDigests;
   private double proposalFailureProbability;
   private double heartbeatLossProbability;
   private Listener listener = new Listener() {};
@@ -75,16 +73,6 @@ public final class SimulatedRaftLog {
   /** Makes each proposal, with {@code probability}, report a failure, lost or not. */
   void setProposalFailureProbability(double probability) {
     proposalFailureProbability = probability;
-  }
-
-  /** See {@link OldExtents}. */
-  void setOpensOldExtents(boolean enabled) {
-    opensOldExtents = enabled;
-  }
-
-  /** See {@link OldExtents#removeCopyDigests}. */
-  void setOmitsCopyDigests(boolean enabled) {
-    omitsCopyDigests = enabled;
   }
 
   /** Joins a gateway's new process, in place of its previous one if {@code name} is known. */
@@ -228,9 +216,7 @@ public final class SimulatedRaftLog {
         events.schedule(network.drawLatency(), onFailure);
       }
       if (proposalTerm == term && !(fails && random.nextBoolean())) {
-        byte[] bytes = opensOldExtents ? OldExtents.rewriteLogEntry(logEntry) : logEntry;
-        bytes = omitsCopyDigests ? OldExtents.removeCopyDigests(bytes) : bytes;
-        logEntries.add(new Proposal(term, bytes, this, events.getEventNumber()));
+        logEntries.add(new Proposal(term, logEntry, this, events.getEventNumber()));
         int count = logEntries.size();
         events.schedule(2 * network.drawLatency(), () -> commitLogEntries(proposalTerm, count));
       }

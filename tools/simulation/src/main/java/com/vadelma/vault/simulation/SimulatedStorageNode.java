@@ -8,7 +8,6 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.provider.StorageEnvironment;
 import com.vadelma.vault.provider.StorageService;
 import com.vadelma.vault.provider.StorageSettings;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -26,12 +25,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
   private static final int SEGMENT_BYTES = 64 << 10;
   static final StorageSettings DEFAULT_SETTINGS =
       new StorageSettings(
-          SEGMENT_BYTES,
-          Long.MAX_VALUE,
-          2 * SEGMENT_BYTES,
-          Duration.ofSeconds(8),
-          1 << 20,
-          8 << 20);
+          SEGMENT_BYTES, Long.MAX_VALUE, 2 * SEGMENT_BYTES, Duration.ofSeconds(8), 1 << 20);
   private static final int FLIPPED_BIT_COUNT = 20;
 
   private final StorageMember member;
@@ -48,18 +42,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
   private long putBytes;
   private int foreignShareCount;
   private boolean forgesShares;
-  private boolean forgesToPeers;
-  private @Nullable Label withheldLabel;
   private @Nullable ReplyForger replyForger;
-
-  /**
-   * The fingerprints of the pieces that {@link #disk} held directly before any of its corruptions.
-   */
-  private LongSet fingerprintsBeforeCorruption = LongSet.of();
-
-  private LongSet imageFingerprintsBeforeCorruption = LongSet.of();
-  private LongSet lostFingerprints = LongSet.of();
-  private long dataLossNanos;
 
   SimulatedStorageNode(StorageMember member, ShardCluster<?> cluster) {
     this.member = member;
@@ -115,8 +98,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
                   StorageEnvironment.createWriters(_ -> new DiskThread(process)),
                   new DiskThread(process),
                   Runnable::run,
-                  Runnable::run,
-                  cluster.network.createTransport(member.name(), process)));
+                  Runnable::run));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -137,42 +119,20 @@ public final class SimulatedStorageNode implements SimulatedNode {
   public void saveDiskImage() {
     diskImage.releaseFiles();
     diskImage = disk.copyDurableState();
-    imageFingerprintsBeforeCorruption = fingerprintsBeforeCorruption;
   }
 
   void restoreDiskImage() {
     disk = diskImage.copyDurableState();
-    fingerprintsBeforeCorruption = imageFingerprintsBeforeCorruption;
   }
 
   void wipeDisk() {
     disk = new MemoryDisk(cluster.pagePool);
-    fingerprintsBeforeCorruption = LongSet.of();
-  }
-
-  boolean heldBeforeCorruption(long fingerprint) {
-    return fingerprintsBeforeCorruption.contains(fingerprint);
-  }
-
-  /** Returns whether {@link #loseData} removed the piece at or after {@code timeNanos}. */
-  boolean lostPieceSince(long fingerprint, long timeNanos) {
-    return dataLossNanos >= timeNanos && lostFingerprints.contains(fingerprint);
   }
 
   void corruptDisk() {
-    LongSet fingerprints = cluster.scanFingerprints(disk);
-    fingerprints.addAll(fingerprintsBeforeCorruption);
-    fingerprintsBeforeCorruption = fingerprints;
     for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
       disk.flipBit(cluster.random);
     }
-  }
-
-  /** Records the pieces on the disk, and then runs {@code diskReplacement}. */
-  void loseData(Runnable diskReplacement) {
-    lostFingerprints = cluster.scanFingerprints(disk);
-    dataLossNanos = cluster.events.getNowNanos();
-    diskReplacement.run();
   }
 
   public long getUsedBytes() {
@@ -194,7 +154,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
               List.of(new Label(-1, foreignShareCount++)),
               new byte[64 << 10],
               Request.Put.Stream.DATA);
-      handleRequest(put, false, _ -> {});
+      handleRequest(put, _ -> {});
     }
   }
 
@@ -207,7 +167,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
     return disk.findLong(filter);
   }
 
-  /** Makes the node reject puts and repairs, although it reports free space. */
+  /** Makes the node reject puts, although it reports free space. */
   void setRejectingWrites(boolean enabled) {
     rejectsWrites = enabled;
   }
@@ -222,7 +182,7 @@ public final class SimulatedStorageNode implements SimulatedNode {
     stallEndNanos = cluster.events.getNowNanos() + durationNanos;
   }
 
-  void setDiskFull(boolean full) {
+  public void setDiskFull(boolean full) {
     long freeBytes = cluster.random.nextInt(4 * SEGMENT_BYTES);
     disk.setCapacityBytes(full ? disk.getUsedBytes() + freeBytes : Long.MAX_VALUE);
   }
@@ -230,16 +190,6 @@ public final class SimulatedStorageNode implements SimulatedNode {
   /** Makes the node send altered shares to gateways, as a dishonest operator could. */
   void setForgingShares(boolean enabled) {
     forgesShares = enabled;
-  }
-
-  /** Makes the node send altered shares to its peers in repairs. */
-  void startForgingToPeers() {
-    forgesToPeers = true;
-  }
-
-  /** Makes the node answer every get of {@code label} as if it had lost that share. */
-  void withholdShare(Label label) {
-    withheldLabel = label;
   }
 
   /** Makes the node falsify its replies to gateways; an empty set ends that. */
@@ -252,10 +202,6 @@ public final class SimulatedStorageNode implements SimulatedNode {
     return replyForger != null && response instanceof Response.Reply reply
         ? replyForger.forgeReply(request, reply)
         : response;
-  }
-
-  boolean holdsShare(Label label) {
-    return findShare(label) != null;
   }
 
   /** Bypasses {@link #setReadFailure}, which changes no stored byte. */
@@ -276,17 +222,14 @@ public final class SimulatedStorageNode implements SimulatedNode {
     return replies.getFirst();
   }
 
-  void handleRequest(Request request, boolean isFromGateway, Consumer<Response> callback) {
+  void handleRequest(Request request, Consumer<Response> callback) {
     if (!process.isAlive()) {
       callback.accept(new Response.Unreachable("connection refused"));
       return;
     }
     StorageService current = Objects.requireNonNull(service);
     putBytes += request instanceof Request.Put put ? put.shares().length : 0;
-    if (rejectsWrites
-        && (request instanceof Request.Put
-            || request instanceof Request.Repair
-            || request instanceof Request.RepairStripes)) {
+    if (rejectsWrites && request instanceof Request.Put) {
       Response.NodeState state = getImmediateReply(new Request.Probe()).state();
       process.runTask(() -> callback.accept(new Response.Rejected(state, "Input/output error")));
       return;
@@ -296,27 +239,15 @@ public final class SimulatedStorageNode implements SimulatedNode {
             current.handleRequest(
                 request,
                 reply -> {
-                  if ((isFromGateway ? forgesShares : forgesToPeers)
-                      && reply instanceof Response.Shares shares) {
+                  if (forgesShares && reply instanceof Response.Shares shares) {
                     shares.shares().stream().filter(Objects::nonNull).forEach(this::alterShare);
                   }
-                  Response response = removeWithheldShare(request, reply).detachFromBuffer();
+                  Response response = reply.detachFromBuffer();
                   if (forgesShares && response instanceof Response.Slots slots) {
                     alterSlots((Request.GetSlots) request, slots);
                   }
                   callback.accept(response);
                 }));
-  }
-
-  private Response.Reply removeWithheldShare(Request request, Response.Reply reply) {
-    if (withheldLabel == null
-        || !(request instanceof Request.Get get && reply instanceof Response.Shares found)
-        || !get.labels().contains(withheldLabel)) {
-      return reply;
-    }
-    var shares = new ArrayList<byte @Nullable []>(found.shares());
-    shares.set(get.labels().indexOf(withheldLabel), null);
-    return new Response.Shares(found.state(), shares);
   }
 
   /** Alters half of the slots, so that a reply mixes authentic and forged ones. */

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
-import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** Runs a range of seeds on all cores. With one seed, it also prints the faults of the run. */
@@ -24,24 +23,19 @@ public final class SimulationMain {
 
   private SimulationMain() {}
 
-  /** Takes the engine, the first seed and the count. The exit code is 0 only if all seeds pass. */
+  /** Takes the first seed and the count. The exit code is 0 only if all seeds pass. */
   public static void main(String[] arguments) {
-    if (arguments.length != 3) {
-      System.err.println("expected the arguments [oblivious] FIRST_SEED SEED_COUNT");
+    if (arguments.length != 2) {
+      System.err.println("expected the arguments  FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
-    LongFunction<SeedReport> runSeed =
-        arguments[0].equals("oblivious")
-            ? ObliviousSimulation::runSeed
-            : SimulationMain::runPagedSeed;
-    long firstSeed = Long.parseLong(arguments[1]);
-    long seedCount = Long.parseLong(arguments[2]);
+    long firstSeed = Long.parseLong(arguments[0]);
+    long seedCount = Long.parseLong(arguments[1]);
     Map<String, Long> totals = new ConcurrentSkipListMap<>();
     // A parallel stream would leave cores idle while its last ranges of seeds run.
     try (var executor = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
       LongStream.range(firstSeed, firstSeed + seedCount)
-          .mapToObj(
-              seed -> runAsync(() -> runAndReport(runSeed, seed, seedCount == 1, totals), executor))
+          .mapToObj(seed -> runAsync(() -> runAndReport(seed, seedCount == 1, totals), executor))
           .toList()
           .forEach(CompletableFuture::join);
     }
@@ -50,13 +44,10 @@ public final class SimulationMain {
     System.exit(failedCount == 0 ? 0 : 1);
   }
 
-  private static void runAndReport(
-      LongFunction<SeedReport> runSeed,
-      long seed,
-      boolean printsDetails,
-      Map<String, Long> totals) {
+  private static void runAndReport(long seed, boolean printsDetails, Map<String, Long> totals) {
+
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    SeedReport report = runSeed.apply(seed);
+    SeedReport report = ObliviousSimulation.runSeed(seed);
     long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
     totals.merge("CPU ms", NANOSECONDS.toMillis(cpuNanos), Long::sum);
     if (printsDetails) {
@@ -69,18 +60,6 @@ public final class SimulationMain {
           seed, report.scenario().kind(), report.violations().getFirst().formatReport());
     }
     addTotals(totals, report);
-  }
-
-  private static SeedReport runPagedSeed(long seed) {
-    Simulation.Report report = Simulation.runSeed(seed);
-    return new SeedReport(
-        report.scenario(),
-        report.violations(),
-        report.history(),
-        Map.of(
-            "events", report.eventCount(),
-            "relocations", report.relocationCount(),
-            "released extents", report.releaseCount()));
   }
 
   private static void printDetails(SeedReport report) {

@@ -5,13 +5,9 @@ import java.util.regex.Pattern;
 
 /** What a test class needs. A class is of the first kind whose pattern occurs in its source. */
 enum TestKind {
-  /** Four runs in virtual time, each with one thread and 4 GB. */
-  LARGE_SIMULATION("class LargeShardLeakageTest ", 8, 600),
   SIMULATION("package com.vadelma.vault.simulation[.;]", 4, 20),
   /** The scenarios limit refusals, and the time until service resumes. */
   FAULT_SCENARIOS("\n@Tag\\(\"faults\"\\)", 16, 300),
-  /** Several clusters at once. A starved one has larger rounds, which weaken the controls. */
-  LEAKAGE_RUNS("class (LeakageSuite|FullSizeControls)Test ", 8, 600),
   /** On four cores, a cluster of 27 nodes can need more than a store's timeout for 16 MiB. */
   LARGE_RECORDS("SharedCluster.class\\)\nclass (OpenApi|Limits|MediaType)Test ", 8, 60),
   /** The classes of one JVM use the same cluster. */
@@ -41,15 +37,15 @@ enum TestKind {
   }
 
   /**
-   * Returns whether the nodes need the default thresholds of the JIT compiler. The leakage runs
-   * must keep their rates, and the fault scenarios' closed loop would send fewer calls.
+   * Returns whether the nodes need the default thresholds of the JIT compiler. The fault scenarios'
+   * closed loop would send fewer calls.
    */
   boolean needsFullSpeed() {
-    return this == LEAKAGE_RUNS || this == FAULT_SCENARIOS || this == LARGE_RECORDS;
+    return this == FAULT_SCENARIOS || this == LARGE_RECORDS;
   }
 
   /** Returns whether the results are independent of the speed, so that idle CPU time suffices. */
   boolean usesVirtualTime() {
-    return this == LARGE_SIMULATION || this == SIMULATION;
+    return this == SIMULATION;
   }
 }

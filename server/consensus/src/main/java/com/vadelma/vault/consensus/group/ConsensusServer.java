@@ -29,11 +29,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.jspecify.annotations.Nullable;
@@ -191,7 +189,6 @@ public final class ConsensusServer implements AutoCloseable {
         monitor.setPeers(Set.copyOf(config.membership().get().listPeerNames(config.gatewayName())));
         network.closeExpiredConnections();
         updateGroups();
-        host.setSuspectedProviders(collectUnwritableProviders());
         if (Files.deleteIfExists(config.directory().resolve(OVERRIDE_FILE))) {
           groups.values().forEach(GroupMember::overrideVoteThreshold);
           overrideListeners.forEach(Runnable::run);
@@ -216,14 +213,6 @@ public final class ConsensusServer implements AutoCloseable {
         host.onFatalError(e);
       }
     }
-  }
-
-  private Set<Integer> collectUnwritableProviders() {
-    return monitor.getReports().values().stream()
-        .map(PeerReport::service)
-        .filter(Objects::nonNull)
-        .flatMap(service -> service.writeAccess().unwritableProviders().stream())
-        .collect(Collectors.toUnmodifiableSet());
   }
 
   private MemberState findNewestState(int shard) {
@@ -358,18 +347,11 @@ public final class ConsensusServer implements AutoCloseable {
     return new PeerReport(
         config.membership().get().version(),
         isDraining,
-        host.getProviderAccess(),
         monitor.getStoppedPeers(),
         states,
         warmShards,
         host.isWarmingUp(),
-        host.getProviderRoundTripMillis(),
-        new ServiceReport(
-            health,
-            pendingMembers,
-            startTerms,
-            host.getUnroutableGateways(),
-            host.getWriteAccess()),
+        new ServiceReport(health, pendingMembers, startTerms, host.getUnroutableGateways()),
         gatewayMonitor == null ? null : gatewayMonitor.createReport());
   }
 }

@@ -3,8 +3,6 @@ package com.vadelma.vault.consensus.group;
 import com.vadelma.vault.common.ZoneLayout;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupStatus.Role;
-import com.vadelma.vault.consensus.ProviderAccess;
-import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import com.vadelma.vault.consensus.ratis.RatisMember;
 import java.io.IOException;
@@ -27,8 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves a group towards its {@code Placement}: one member at a time, and then the leadership. It
  * also starts the election after a leader has died or become silent, and hands the leadership over
- * when this gateway cannot serve, is cut off from a provider that another member reaches, or is
- * much slower than its successor. Used by the member's thread only.
+ * when this gateway cannot serve, or its {@link MemberSelector} names a faster member. Used by the
+ * member's thread only.
  *
  * <p>A planned transfer waits until its target is {@linkplain WarmState warm}. The warm member wins
  * an election among equal logs. If its log is shorter, the winner hands the leadership to it at
@@ -61,7 +59,6 @@ final class GroupBalancer {
   private final String self;
   private final int shard;
   private final RatisMember member;
-  private final ReplicaHost host;
   private final SuccessorSelector successors;
   private final HealthMonitor health;
   private final MemberSelector selector;
@@ -77,7 +74,6 @@ final class GroupBalancer {
       ConsensusConfig config,
       int shard,
       RatisMember member,
-      ReplicaHost host,
       SuccessorSelector successors,
       HealthMonitor health,
       MemberSelector selector) {
@@ -86,7 +82,6 @@ final class GroupBalancer {
     this.self = config.gatewayName();
     this.shard = shard;
     this.member = member;
-    this.host = host;
     this.successors = successors;
     this.health = health;
   }
@@ -102,8 +97,7 @@ final class GroupBalancer {
       Map<String, PeerReport> reports,
       Set<String> stoppedPeers,
       boolean isDraining) {
-    holdDowns.updateHoldDowns(
-        host.getProviderAccess(), host.getProviderRoundTripMillis(), reports, System.nanoTime());
+    holdDowns.removeExpired(System.nanoTime());
     updateHealthyPeers(reports);
     reviewPendingChange();
     try {
@@ -151,7 +145,6 @@ final class GroupBalancer {
                 () ->
                     !isDraining && isMembershipCurrent
                         ? findPreferredSuccessor(desired, reports)
-                            .or(() -> findFasterSuccessor(reports))
                         : Optional.empty());
     if (successor.isPresent()) {
       // A gateway that is stopping cannot wait for other shards' moves.
@@ -242,14 +235,8 @@ final class GroupBalancer {
 
   /** Returns a member that was able to serve for as long as this one was not. */
   private Optional<String> findHealthySuccessor(Map<String, PeerReport> reports) {
-    Predicate<String> canWrite =
-        peer ->
-            hasReport(reports, peer, report -> report.hasBetterWriteAccess(host.getWriteAccess()));
     return readySinceNanos.keySet().stream()
         .filter(peer -> health.requiresHandover() && isHealthy(peer))
-        .filter(
-            peer -> canWrite.test(peer) || readySinceNanos.keySet().stream().noneMatch(canWrite))
-        .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
         .min(Comparator.comparing(holdDowns::isHeldDown).thenComparing(compareMembers(reports)));
   }
 
@@ -274,13 +261,12 @@ final class GroupBalancer {
     ready.forEach(peer -> readySinceNanos.putIfAbsent(peer, System.nanoTime()));
   }
 
-  /** Returns the member that takes over at once, if this one is draining or cut off. */
+  /** Returns the member that takes over at once, if this one is draining. */
   private Optional<String> findEmergencySuccessor(
       MemberState state,
       List<String> desired,
       Map<String, PeerReport> reports,
       boolean isDraining) {
-    boolean isCutOff = host.getProviderAccess() == ProviderAccess.CUT_OFF;
     Predicate<String> canServe =
         peer ->
             hasReport(
@@ -290,17 +276,13 @@ final class GroupBalancer {
                     report.getHealth(shard) != MemberHealth.FAULTY && selector.canServe(report));
     return Stream.concat(desired.stream(), state.members().stream())
         .filter(readySinceNanos::containsKey)
-        .filter(peer -> isDraining || canServe.test(peer))
+        .filter(_ -> isDraining)
         .sorted(
             Comparator.comparing(canServe::test)
-                .thenComparing(peer -> getAccess(reports, peer))
                 .thenComparing(peer -> successors.isCurrent(peer) && successors.isSelfWarm())
                 .thenComparing(peer -> isWarm(reports, peer))
                 .reversed())
-        .findFirst()
-        .filter(
-            peer ->
-                isDraining || (isCutOff && getAccess(reports, peer) == ProviderAccess.CONNECTED));
+        .findFirst();
   }
 
   private Optional<String> findPreferredSuccessor(
@@ -311,19 +293,6 @@ final class GroupBalancer {
             peer ->
                 canServeAtOnce(reports, peer)
                     || (!desired.contains(self) && isReadyFor(peer, MAX_WARMING_TIME)));
-  }
-
-  private Optional<String> findFasterSuccessor(Map<String, PeerReport> reports) {
-    Predicate<PeerReport> isFaster =
-        report ->
-            report.providerAccess() == ProviderAccess.CONNECTED
-                && HoldDowns.isMuchSlower(
-                    host.getProviderRoundTripMillis(), report.providerRoundTripMillis());
-    return readySinceNanos.keySet().stream()
-        .filter(peer -> hasReport(reports, peer, isFaster) && !holdDowns.isHeldDown(peer))
-        .filter(this::isHealthy)
-        .filter(peer -> isReadyFor(peer, MIN_READY_TIME) && canServeAtOnce(reports, peer))
-        .findFirst();
   }
 
   private boolean isReadyFor(String peer, Duration duration) {
@@ -357,7 +326,6 @@ final class GroupBalancer {
   private List<String> listSuccessorCandidates(Map<String, PeerReport> reports) {
     List<String> candidates =
         readySinceNanos.keySet().stream()
-            .filter(peer -> hasReport(reports, peer, PeerReport::acceptsWarmUpdates))
             .filter(peer -> healthySinceNanos.containsKey(peer) || successors.isCurrent(peer))
             .filter(peer -> !holdDowns.isHeldDown(peer))
             .sorted(compareMembers(reports))
@@ -386,7 +354,6 @@ final class GroupBalancer {
         .takeWhile(peer -> !peer.equals(self))
         .filter(readySinceNanos::containsKey)
         .filter(healthySinceNanos::containsKey)
-        .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
         .filter(peer -> !holdDowns.isHeldDown(peer))
         // A leader that is leaving the group accepts a slow member, or a drain would never end.
         .filter(
@@ -401,11 +368,6 @@ final class GroupBalancer {
                     || !desired.contains(self)
                     || (isIdleStandby(reports, peer) && !config.isStandby(self)))
         .findFirst();
-  }
-
-  private static ProviderAccess getAccess(Map<String, PeerReport> reports, String peer) {
-    PeerReport report = reports.get(peer);
-    return report == null ? ProviderAccess.CUT_OFF : report.providerAccess();
   }
 
   private boolean isIdleStandby(Map<String, PeerReport> reports, String peer) {

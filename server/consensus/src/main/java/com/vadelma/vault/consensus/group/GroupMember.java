@@ -496,7 +496,7 @@ final class GroupMember {
   /** Returns when Ratis must close, with the header of a downloaded checkpoint if that is why. */
   private Optional<Header> superviseMember(RatisMember running)
       throws IOException, InterruptedException {
-    var balancer = new GroupBalancer(config, shard, running, host, successors, health, selector);
+    var balancer = new GroupBalancer(config, shard, running, successors, health, selector);
     currentBalancer = balancer;
     reviewer.restartReview();
     while (shouldContinue() && running.isHealthy()) {

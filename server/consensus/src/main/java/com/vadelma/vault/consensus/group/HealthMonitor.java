@@ -62,14 +62,9 @@ final class HealthMonitor {
     if (2 * (peers.size() + 1) <= state.members().size()) {
       return "it reaches no majority of the members";
     }
-    List<ServiceReport> services =
-        peers.stream().map(PeerReport::service).filter(Objects::nonNull).toList();
-    if (!services.isEmpty()
-        && services.stream().allMatch(peer -> peer.unroutableGateways().contains(self))) {
-      return "no other member can forward requests to it";
-    }
-    return peers.stream().anyMatch(peer -> peer.hasBetterWriteAccess(host.getWriteAccess()))
-        ? "it cannot write to providers " + host.getWriteAccess().unwritableProviders()
+    return !peers.isEmpty()
+            && peers.stream().allMatch(peer -> peer.service().unroutableGateways().contains(self))
+        ? "no other member can forward requests to it"
         : "";
   }
 

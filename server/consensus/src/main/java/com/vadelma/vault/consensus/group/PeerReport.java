@@ -3,8 +3,6 @@ package com.vadelma.vault.consensus.group;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.consensus.GroupStatus.Role;
-import com.vadelma.vault.consensus.ProviderAccess;
-import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import java.util.List;
 import java.util.Map;
@@ -18,22 +16,18 @@ import org.jspecify.annotations.Nullable;
  * @param isDraining whether the gateway is about to stop and takes no leadership
  * @param stoppedPeers the gateways whose port refuses this gateway's connections
  * @param groups the hosted groups, by shard
- * @param warmShards the shards whose {@code WarmState} is warm; null from release 0.2.0
+ * @param warmShards the shards whose {@code WarmState} is warm
  * @param isWarmingUp see {@code ReplicaHost#isWarmingUp}
- * @param providerRoundTripMillis see {@code ReplicaHost#getProviderRoundTripMillis}
- * @param service null from releases before 0.4.0
- * @param comparison null from a gateway of the paged engine
+ * @param comparison null from a host that measures no providers
  */
 record PeerReport(
     long membershipVersion,
     boolean isDraining,
-    ProviderAccess providerAccess,
     Set<String> stoppedPeers,
     Map<Integer, MemberState> groups,
-    @Nullable Set<Integer> warmShards,
+    Set<Integer> warmShards,
     boolean isWarmingUp,
-    long providerRoundTripMillis,
-    @Nullable ServiceReport service,
+    ServiceReport service,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ComparisonReport comparison) {
   /** Returns the members that the gateway, as the leader, has selected for the desired ones. */
   Optional<List<String>> findSubstitutedMembers(int shard) {
@@ -41,9 +35,7 @@ record PeerReport(
   }
 
   MemberHealth getHealth(int shard) {
-    return service == null
-        ? MemberHealth.HEALTHY
-        : service.healthByShard().getOrDefault(shard, MemberHealth.FAULTY);
+    return service.healthByShard().getOrDefault(shard, MemberHealth.FAULTY);
   }
 
   /**
@@ -54,27 +46,16 @@ record PeerReport(
     return state.role() == Role.LEADER
         && state.isConfigurationStable()
         && !state.members().contains(name)
-        && (service == null
-            || !service.pendingMembersByShard().getOrDefault(shard, List.of()).contains(name));
+        && !service.pendingMembersByShard().getOrDefault(shard, List.of()).contains(name);
   }
 
   /** Returns the greatest value if the term is unknown. */
   long getStartTerm(int shard) {
-    return service == null
-        ? Long.MAX_VALUE
-        : service.startTermsByShard().getOrDefault(shard, Long.MAX_VALUE);
-  }
-
-  boolean hasBetterWriteAccess(WriteAccess access) {
-    return service != null && access.isWorseThan(service.writeAccess());
-  }
-
-  boolean acceptsWarmUpdates() {
-    return warmShards != null;
+    return service.startTermsByShard().getOrDefault(shard, Long.MAX_VALUE);
   }
 
   boolean isWarm(int shard) {
-    return warmShards != null && warmShards.contains(shard);
+    return warmShards.contains(shard);
   }
 
   MemberState getState(int shard) {

@@ -1,12 +1,11 @@
 package com.vadelma.vault.consensus.group;
 
-import com.vadelma.vault.consensus.WriteAccess;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The part of a {@link PeerReport} that releases before 0.4.0 lack.
+ * The part of a {@link PeerReport} about the members that the gateway runs.
  *
  * @param pendingMembersByShard the target of each change of members that the gateway runs as leader
  * @param startTermsByShard see {@code GroupMember#getStartTerm}
@@ -16,5 +15,4 @@ record ServiceReport(
     Map<Integer, MemberHealth> healthByShard,
     Map<Integer, List<String>> pendingMembersByShard,
     Map<Integer, Long> startTermsByShard,
-    Set<String> unroutableGateways,
-    WriteAccess writeAccess) {}
+    Set<String> unroutableGateways) {}

@@ -1,7 +1,6 @@
 package com.vadelma.vault.consensus.group;
 
 import com.vadelma.vault.consensus.GroupStatus.Role;
-import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import com.vadelma.vault.consensus.ratis.StateMachineDriver;
 import com.vadelma.vault.consensus.transport.PeerNetwork;
@@ -108,7 +107,6 @@ final class SuccessorSelector implements AutoCloseable {
                   && report.isWarm(shard)
                   && !report.isDraining()
                   && report.getHealth(shard) == MemberHealth.HEALTHY
-                  && report.providerAccess() == ProviderAccess.CONNECTED
                   && canTakeOver.test(report)
                   && report.getState(shard).role() == Role.FOLLOWER
                   && report.getState(shard).hasAppliedNearly(state.commitIndex());

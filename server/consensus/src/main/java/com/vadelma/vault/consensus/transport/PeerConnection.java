@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * thread may read while another writes; any thread may close it.
  *
  * <pre>
- * frame: | version (1) = 2 | type (1) | shard (4) | length (4) | payload |
+ * frame: | version (1) = 3 | type (1) | shard (4) | length (4) | payload |
  * </pre>
  *
  * <p>Each request is answered by one REPLY or ERROR frame, except FETCH_CHECKPOINT, whose REPLY
@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerConnection implements AutoCloseable {
   /** Also versions the log entries and checkpoints, so no gateway gets one that it cannot apply. */
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private static final int MAX_PAYLOAD_BYTES = 8 << 20;
   private static final int BUFFER_BYTES = 64 << 10;

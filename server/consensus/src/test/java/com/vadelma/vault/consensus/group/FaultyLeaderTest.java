@@ -3,7 +3,6 @@ package com.vadelma.vault.consensus.group;
 import static com.vadelma.vault.consensus.group.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,15 +65,6 @@ class FaultyLeaderTest {
   void leaderToWhichNoMemberCanForwardHandsOver() throws Exception {
     followers.forEach(node -> node.unroutableGateways = Set.of(preferred.name));
     waitUntilFollowerLeads();
-  }
-
-  @Test
-  void leaderThatAloneCannotWriteToAProviderHandsOver() throws Exception {
-    preferred.writeAccess = new WriteAccess(Set.of(1), Set.of());
-    Node successor = followers.getLast();
-    waitUntil("g2 probes provider 1", () -> successor.suspectedProviders.contains(1));
-    successor.writeAccess = new WriteAccess(Set.of(), Set.of(1));
-    waitUntil("g2 leads", () -> successor.isLeading(0));
   }
 
   @Test

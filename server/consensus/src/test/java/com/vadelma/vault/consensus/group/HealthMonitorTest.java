@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.LogStateMachine;
-import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.ReplicaHost;
-import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +21,10 @@ class HealthMonitorTest implements ReplicaHost {
 
   private final HealthMonitor monitor = new HealthMonitor("g0", this, () -> true);
   private final Map<String, PeerReport> reports = new HashMap<>();
-  private WriteAccess writeAccess = WriteAccess.UNKNOWN;
 
   HealthMonitorTest() {
-    setReport("g1", Set.of(), WriteAccess.UNKNOWN);
-    setReport("g2", Set.of(), WriteAccess.UNKNOWN);
+    setReport("g1", Set.of());
+    setReport("g2", Set.of());
   }
 
   @Test
@@ -59,27 +56,15 @@ class HealthMonitorTest implements ReplicaHost {
 
   @Test
   void memberIsFaultyOnlyIfNoPeerCanForwardToIt() {
-    setReport("g1", Set.of("g0"), WriteAccess.UNKNOWN);
+    setReport("g1", Set.of("g0"));
     assertThat(runTicks(100, true)).isEqualTo(MemberHealth.HEALTHY);
-    setReport("g2", Set.of("g0"), WriteAccess.UNKNOWN);
+    setReport("g2", Set.of("g0"));
     assertThat(runTicks(25, true)).isEqualTo(MemberHealth.FAULTY);
   }
 
-  @Test
-  void unwritableProviderIsAFaultOnlyIfAPeerWritesToIt() {
-    writeAccess = new WriteAccess(Set.of(1), Set.of());
-    setReport("g1", Set.of(), writeAccess);
-    assertThat(runTicks(100, true)).isEqualTo(MemberHealth.HEALTHY);
-    setReport("g2", Set.of(), new WriteAccess(Set.of(), Set.of(1)));
-    assertThat(runTicks(25, true)).isEqualTo(MemberHealth.FAULTY);
-  }
-
-  private void setReport(String peer, Set<String> unroutableGateways, WriteAccess access) {
-    var service = new ServiceReport(Map.of(), Map.of(), Map.of(), unroutableGateways, access);
-    reports.put(
-        peer,
-        new PeerReport(
-            1, false, ProviderAccess.CONNECTED, Set.of(), Map.of(), null, false, 1, service, null));
+  private void setReport(String peer, Set<String> unroutableGateways) {
+    var service = new ServiceReport(Map.of(), Map.of(), Map.of(), unroutableGateways);
+    reports.put(peer, new PeerReport(1, false, Set.of(), Map.of(), Set.of(), false, service, null));
   }
 
   private MemberHealth runTicks(int tickCount, boolean hasProgress) {
@@ -87,11 +72,6 @@ class HealthMonitorTest implements ReplicaHost {
       monitor.recordTick(STATE, reports, hasProgress);
     }
     return monitor.getHealth();
-  }
-
-  @Override
-  public WriteAccess getWriteAccess() {
-    return writeAccess;
   }
 
   @Override

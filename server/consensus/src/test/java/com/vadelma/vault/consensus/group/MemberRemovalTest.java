@@ -7,8 +7,6 @@ import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.consensus.GroupStatus.Role;
-import com.vadelma.vault.consensus.ProviderAccess;
-import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import com.vadelma.vault.consensus.transport.PeerConnection.FrameType;
@@ -119,20 +117,8 @@ class MemberRemovalTest {
     var state =
         new MemberState(
             true, Role.LEADER, 2, 2, 9, 9, 9, "g0", members, List.of(), true, false, 0, -1);
-    var service =
-        new ServiceReport(
-            Map.of(), Map.of(0, pendingMembers), Map.of(), Set.of(), WriteAccess.UNKNOWN);
+    var service = new ServiceReport(Map.of(), Map.of(0, pendingMembers), Map.of(), Set.of());
     report =
-        new PeerReport(
-            version,
-            false,
-            ProviderAccess.CONNECTED,
-            Set.of(),
-            Map.of(0, state),
-            null,
-            false,
-            1,
-            service,
-            null);
+        new PeerReport(version, false, Set.of(), Map.of(0, state), Set.of(), false, service, null);
   }
 }

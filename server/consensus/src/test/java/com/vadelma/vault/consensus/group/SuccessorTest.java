@@ -3,7 +3,6 @@ package com.vadelma.vault.consensus.group;
 import static com.vadelma.vault.consensus.group.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.common.Json;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,22 +91,6 @@ class SuccessorTest {
   }
 
   @Test
-  void slowLeaderHandsOverAndIsHeldDown() throws Exception {
-    try (var cluster = new TestCluster(root, 3, 3, 1)) {
-      Node preferred = cluster.nodes.get(0);
-      cluster.startAll();
-      waitUntil("g0 leads", () -> preferred.isLeading(0));
-      preferred.providerRoundTripMillis = 100;
-      waitUntil("g1 or g2 leads", () -> !preferred.isLeading(0) && cluster.findLeader(0) != null);
-
-      waitForUpdates(cluster, 10);
-      preferred.providerRoundTripMillis = 1;
-      Thread.sleep(OBSERVATION_TIME);
-      assertThat(preferred.isLeading(0)).isFalse();
-    }
-  }
-
-  @Test
   void standbyThatStartsLateBecomesTheSuccessor() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 2)) {
       Node otherLeader = cluster.nodes.get(1);
@@ -144,19 +127,6 @@ class SuccessorTest {
       getReplica(leader).hasBacklog = false;
       assertThat(drain.get()).isTrue();
     }
-  }
-
-  @Test
-  void gatewayOfTheLastReleaseGetsNoUpdates() throws Exception {
-    String json =
-        """
-        {"membership_version": 1, "is_draining": false, "provider_access": "CONNECTED",
-         "stopped_peers": [], "groups": {}}\
-        """;
-
-    PeerReport report = Json.MAPPER.readValue(json, PeerReport.class);
-    assertThat(report.acceptsWarmUpdates()).isFalse();
-    assertThat(report.isWarm(0)).isFalse();
   }
 
   private static void waitForUpdates(TestCluster cluster, int count) throws Exception {

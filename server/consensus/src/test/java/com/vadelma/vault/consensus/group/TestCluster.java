@@ -13,7 +13,6 @@ import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ProviderDelays;
 import com.vadelma.vault.consensus.ReplicaHost;
-import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.consensus.comparison.Delay;
 import com.vadelma.vault.consensus.ratis.GroupStorage;
 import io.netty.pkitesting.CertificateBuilder;
@@ -218,12 +217,9 @@ final class TestCluster implements AutoCloseable {
 
     volatile ConsensusServer server;
     volatile Duration loadDelay = Duration.ZERO;
-    volatile long providerRoundTripMillis = 1;
     volatile boolean mayLead = true;
     volatile boolean isDiskFull;
     volatile Set<String> unroutableGateways = Set.of();
-    volatile WriteAccess writeAccess = WriteAccess.UNKNOWN;
-    volatile Set<Integer> suspectedProviders = Set.of();
 
     /** Set it before the start to make the shards move by the comparison of gateways. */
     volatile Delay providerDelay;
@@ -329,11 +325,6 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public long getProviderRoundTripMillis() {
-      return providerRoundTripMillis;
-    }
-
-    @Override
     public Optional<ProviderDelays> findProviderDelays() {
       return Optional.ofNullable(providerDelay)
           .map(
@@ -367,16 +358,6 @@ final class TestCluster implements AutoCloseable {
     @Override
     public Set<String> getUnroutableGateways() {
       return unroutableGateways;
-    }
-
-    @Override
-    public WriteAccess getWriteAccess() {
-      return writeAccess;
-    }
-
-    @Override
-    public void setSuspectedProviders(Set<Integer> providers) {
-      suspectedProviders = providers;
     }
 
     @Override

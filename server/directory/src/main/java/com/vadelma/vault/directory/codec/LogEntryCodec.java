@@ -23,7 +23,7 @@ import java.util.List;
  * </pre>
  */
 public final class LogEntryCodec {
-  /** Differs from the versions of the page engine's log entries, which are below 16. */
+  /** Differs from the versions of the paged engine's log entries, which are below 16. */
   private static final int FORMAT_VERSION = 17;
 
   /** A bound on an entry's header, and on a command without its lists, seeds and conditions. */

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ShardDirectory {
-  /** Differs from the versions of the page engine's directory, which are below 16. */
+  /** Differs from the versions of the paged engine's directory, which are below 16. */
   private static final byte FORMAT_VERSION = 17;
 
   private static final Command.Create NO_FORMAT =

@@ -91,7 +91,7 @@ final class JobFixture implements JobScheduler.Host, ShardStorage.Host, Director
       storage.stop();
       context.deactivate();
     }
-    var settings = ShardSettings.DEFAULT.withObliviousEngine(padFormat);
+    var settings = ShardSettings.DEFAULT.withPads(padFormat);
     var leader =
         new LeaderContext(
             0, settings, directory, scheduler, secrets, () -> keyring, ShardMetrics.NONE);

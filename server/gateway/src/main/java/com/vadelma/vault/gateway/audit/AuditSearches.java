@@ -114,7 +114,7 @@ public final class AuditSearches {
         report
             .warnings()
             .add(
-                "%s did not check this log for a rollback: unreachable, or older than release 0.4.0"
+                "%s did not check this log for a rollback, because they were unreachable"
                     .formatted(known.silentGateways()));
       }
     }

@@ -1,7 +1,6 @@
 package com.vadelma.vault.gateway.audit;
 
 import com.vadelma.vault.common.EventLoopScheduler;
-import com.vadelma.vault.gateway.routing.CallFailedException;
 import com.vadelma.vault.network.PeriodicTasks;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -149,12 +148,7 @@ public final class AuditStartExchange implements AutoCloseable {
                 .apply(gateway, start)
                 .whenComplete(
                     (_, failure) -> {
-                      // Releases before 0.4.0 fail the call, and must not keep this one from
-                      // serving. Later ones fail it only if they could not relay or receive it.
-                      if (!gateway.equals(start.gateway())
-                          && (failure == null
-                              || (failure.getCause() instanceof CallFailedException answer
-                                  && answer.isPeerOlder()))) {
+                      if (failure == null && !gateway.equals(start.gateway())) {
                         hasPeerAnswered = true;
                       }
                     }));

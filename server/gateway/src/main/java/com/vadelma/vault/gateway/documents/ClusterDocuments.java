@@ -78,10 +78,10 @@ public final class ClusterDocuments implements AutoCloseable {
           Thread.ofPlatform().name("documents").daemon().factory());
   private final AcceptorCatchUp catchUp;
 
-  /** Separate, because gateways of release 0.2.0 have no shard map and never answer for it. */
+  /** Separate, because requests wait only for the other documents. */
   private final AcceptorCatchUp shardMapCatchUp;
 
-  /** Separate for the same reason, with gateways of release 0.3.0. */
+  /** Separate, because only the PostgreSQL members wait for it. */
   private final AcceptorCatchUp databasesCatchUp;
 
   private final DatabaseRegistry databaseRegistry;

@@ -47,7 +47,6 @@ public final class DocumentBackup<T> {
 
   private final DocumentType<T> type;
   private final Keyring keyring;
-  private final int blockBytes;
   private final Duration period;
   private final StorageTransport transport;
 
@@ -61,7 +60,6 @@ public final class DocumentBackup<T> {
       DocumentType<T> type, Keyring keyring, ShardSettings settings, StorageTransport transport) {
     this.type = type;
     this.keyring = keyring.retainIndexSecretOnly();
-    blockBytes = settings.pageBytes();
     period =
         Duration.ofMillis(
             TimeUnit.SECONDS.toMillis(settings.erasureDeadlineSeconds()) / PERIODS_PER_DEADLINE);
@@ -217,6 +215,6 @@ public final class DocumentBackup<T> {
   }
 
   private DocumentCopies<T> openCopies(StorageMember node, Duration requestTimeout) {
-    return new DocumentCopies<>(type, node, keyring, blockBytes, transport, requestTimeout);
+    return new DocumentCopies<>(type, node, keyring, transport, requestTimeout);
   }
 }

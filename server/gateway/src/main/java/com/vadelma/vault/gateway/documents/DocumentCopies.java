@@ -3,7 +3,6 @@ package com.vadelma.vault.gateway.documents;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.DocumentCipher;
 import com.vadelma.vault.crypto.DocumentCipher.Sealed;
 import com.vadelma.vault.crypto.Keyring;
@@ -34,6 +33,12 @@ final class DocumentCopies<T> {
   /** Exceeds the size of the most credentials that can be issued. */
   private static final int MAX_DOCUMENT_BYTES = 64 << 20;
 
+  private static final int BLOCK_BYTES = 3072;
+
+  // Releases 0.1.0 to 0.4.0 wrote blocks of the size of their pages, or of a quarter of it.
+  private static final int MIN_BLOCK_BYTES = 128;
+  private static final int MAX_BLOCK_BYTES = 32_768;
+
   private static final int MAX_COPY_COUNT = 16;
   private static final int BLOCKS_PER_REQUEST = 64;
   private static final String TIME_KEY = "time_millis";
@@ -48,7 +53,6 @@ final class DocumentCopies<T> {
 
   private final StorageMember node;
   private final DocumentCipher cipher;
-  private final int blockBytes;
   private final StorageTransport transport;
   private final Duration requestTimeout;
 
@@ -56,13 +60,11 @@ final class DocumentCopies<T> {
       DocumentType<T> type,
       StorageMember node,
       Keyring keyring,
-      int blockBytes,
       StorageTransport transport,
       Duration requestTimeout) {
     this.type = type;
     this.node = node;
     cipher = new DocumentCipher(keyring, type.name(), node.provider());
-    this.blockBytes = blockBytes;
     this.transport = transport;
     this.requestTimeout = requestTimeout;
   }
@@ -101,7 +103,7 @@ final class DocumentCopies<T> {
             .findAny()
             .orElse(null);
     if (keptExtent == null) {
-      Sealed sealed = cipher.sealDocument(encodeCopy(expected), blockBytes);
+      Sealed sealed = cipher.sealDocument(encodeCopy(expected), BLOCK_BYTES);
       putBlocks(sealed);
       keptExtent = Label.fromBytes(sealed.name());
       // Deletes unreadable extents only after it has written a copy. At other times, such an extent
@@ -134,13 +136,13 @@ final class DocumentCopies<T> {
   }
 
   private void putBlocks(Sealed sealed) throws IOException {
-    int blockCount = sealed.bytes().length / blockBytes;
+    int blockCount = sealed.bytes().length / BLOCK_BYTES;
     for (int start = 0; start < blockCount; start += BLOCKS_PER_REQUEST) {
       List<Label> labels = computeLabels(sealed.name(), start, blockCount);
       List<Label> sorted = labels.stream().sorted().toList();
-      var blocks = ByteBuffer.allocate(labels.size() * blockBytes);
+      var blocks = ByteBuffer.allocate(labels.size() * BLOCK_BYTES);
       for (Label label : sorted) {
-        blocks.put(sealed.bytes(), (start + labels.indexOf(label)) * blockBytes, blockBytes);
+        blocks.put(sealed.bytes(), (start + labels.indexOf(label)) * BLOCK_BYTES, BLOCK_BYTES);
       }
       var put =
           new Request.Put(
@@ -167,10 +169,7 @@ final class DocumentCopies<T> {
   List<ExtentSummary> listExtents() throws IOException {
     var request = new Request.ListExtents(cipher.computeOwner());
     return sendRequest(request, Response.Extents.class).extents().stream()
-        .filter(
-            summary ->
-                summary.shareCount()
-                    <= MAX_DOCUMENT_BYTES / blockBytes * ShardSettings.MAX_DATA_PIECES)
+        .filter(summary -> summary.shareCount() <= MAX_DOCUMENT_BYTES / MIN_BLOCK_BYTES)
         .limit(MAX_COPY_COUNT)
         .toList();
   }
@@ -180,7 +179,7 @@ final class DocumentCopies<T> {
     byte[] name = extent.toBytes();
     var sealed = new ByteArrayOutputStream();
     // Reads up to the first missing block. The node's share count is only an upper bound.
-    // Release 0.1.0 wrote blocks of the size of a piece under the setting data_pieces.
+
     int blockCount = 0;
     for (int start = 0;
         start < summary.shareCount() && blockCount == start && sealed.size() <= MAX_DOCUMENT_BYTES;
@@ -190,7 +189,7 @@ final class DocumentCopies<T> {
       Response.Shares response = sendRequest(new Request.Get(sorted), Response.Shares.class);
       for (Label label : labels) {
         byte[] block = response.shares().get(sorted.indexOf(label));
-        if (block == null || block.length > blockBytes) {
+        if (block == null || block.length > MAX_BLOCK_BYTES) {
           break;
         }
         sealed.writeBytes(block);

@@ -46,9 +46,7 @@ final class DocumentReplica<T> {
    * A {@link Vote} as it is sent.
    *
    * @param committed null if the message has no room for it
-   * @param committedVersion 0 from releases before 0.4.0
-   * @param mayLackChanges false from releases before 0.4.0
-   * @param voterSet that of the acceptor's committed membership; null from releases before 0.4.0
+   * @param voterSet that of the acceptor's committed membership
    */
   record VoteMessage(
       long promisedBallot,

@@ -61,9 +61,7 @@ record JsonFormat<T>(
 
   @Override
   public byte[] encode(T value) {
-    return value instanceof Membership membership
-        ? MembershipMessage.encode(membership)
-        : Json.toBytes(value);
+    return Json.toBytes(value);
   }
 
   @Override

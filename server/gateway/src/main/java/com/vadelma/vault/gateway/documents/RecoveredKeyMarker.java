@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Marks a gateway that a recovery may have started with an outdated keyring. A late gateway can
- * have retired the generation that this one then seals pages with. Without the marker, that keyring
+ * have retired the generation that this one then seals data with. Without the marker, that keyring
  * would look like the successor of a restored bundle's. Thread-safe.
  */
 public final class RecoveredKeyMarker {

@@ -1,7 +1,6 @@
 package com.vadelma.vault.gateway.documents;
 
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Proposal;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Vote;
 import com.vadelma.vault.gateway.documents.DocumentReplica.VoteMessage;
@@ -17,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
@@ -57,7 +55,6 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   private final PeerMethod<Long, VoteMessage> promiseMethod;
   private final PeerMethod<Proposal, VoteMessage> acceptMethod;
   private final PeerMethod<byte[], Boolean> commitMethod;
-  private final PeerMethod<Boolean, String> releaseMethod;
   private final PeerMethod<Boolean, Boolean> endOverrideMethod;
   private final List<BiConsumer<T, T>> proposerListeners = new CopyOnWriteArrayList<>();
 
@@ -74,7 +71,6 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     acceptMethod =
         new PeerMethod<>(format.getName() + ".accept", Proposal.class, VoteMessage.class);
     commitMethod = new PeerMethod<>(format.getName() + ".commit", byte[].class, Boolean.class);
-    releaseMethod = new PeerMethod<>(format.getName() + ".release", Boolean.class, String.class);
     endOverrideMethod =
         new PeerMethod<>(format.getName() + ".end-override", Boolean.class, Boolean.class);
     handlers.addHandler(
@@ -83,7 +79,6 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
           replica.setMayLackChanges(false);
           return true;
         });
-    handlers.addHandler(releaseMethod, _ -> Release.VERSION);
     handlers.addHandler(promiseMethod, replica::promiseBallot);
     handlers.addHandler(acceptMethod, replica::acceptProposal);
     handlers.addHandler(commitMethod, replica::commitValue);
@@ -163,21 +158,6 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       Thread.sleep(ThreadLocalRandom.current().nextInt(attempt * BACKOFF_MILLIS));
     }
     throw new ProblemException(Problem.NO_QUORUM);
-  }
-
-  /** Returns whether every voter answers a call that release 0.2.0 does not know. */
-  public boolean areAllGatewaysUpgraded() {
-    GatewayQuorum quorum = quorumSource.get();
-    return quorum.callAll(releaseMethod, true).size() == quorum.countVoters();
-  }
-
-  /** Returns whether every gateway answers, and none with one of {@code releases}. Blocks. */
-  public boolean areAllGatewaysNewerThan(Set<String> releases) {
-    GatewayQuorum quorum = quorumSource.get();
-    return quorum.callAll(releaseMethod, true).stream()
-            .filter(release -> !releases.contains(release))
-            .count()
-        == quorum.countVoters();
   }
 
   /**

@@ -132,14 +132,6 @@ public final class CredentialRoutes {
             ? Credentials.generateToken(new SecureRandom())
             : Credentials.deriveToken(seed + "-" + grant.name());
     Credential credential = createCredential(grant, token);
-    if (credential.needsUpgradedGateways()
-        && document.get().credentials().stream().noneMatch(Credential::needsUpgradedGateways)
-        && !document.areAllGatewaysUpgraded()) {
-      throw new ProblemException(
-          Problem.CONFLICT,
-          "The first credential with expires_at or the export right needs every gateway to answer"
-              + " with release 0.3.0 or later. Start or upgrade them.");
-    }
     commitIssue(
         current -> {
           checkCallerExists(current, request);

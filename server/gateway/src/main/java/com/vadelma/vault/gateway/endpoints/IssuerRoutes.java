@@ -8,7 +8,6 @@ import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.common.Issuer;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.NodeIdentity;
-import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.access.IssuerKeys;
 import com.vadelma.vault.gateway.access.TrustedIssuers;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
@@ -85,14 +84,6 @@ public final class IssuerRoutes {
         "the name must be 1 to 63 lowercase letters, digits and hyphens");
     Issuer issuer = request.parseBody(Issuer.class);
     checkIssuer(issuer);
-    // An earlier release would store the same version of the document without its issuers.
-    if (document.get().listIssuers().isEmpty()
-        && !document.areAllGatewaysNewerThan(Release.VERSIONS_BEFORE_0_5)) {
-      throw new ProblemException(
-          Problem.CONFLICT,
-          "The first issuer needs every gateway to answer with release 0.5.0 or later. Start or"
-              + " upgrade them.");
-    }
     document.updateValue(
         current -> {
           CredentialRoutes.checkCallerExists(current, request);

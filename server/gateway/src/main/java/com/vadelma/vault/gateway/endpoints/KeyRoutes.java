@@ -26,7 +26,7 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
    * The state of the keys.
    *
    * @param generations oldest first
-   * @param currentGeneration seals new pages; a later generation is pending
+   * @param currentGeneration seals new data; a later generation is pending
    * @param oldestNeededGeneration no generation from this one on may be retired
    * @param obstacles why the older generations are still needed
    */
@@ -141,7 +141,7 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
 
   /**
    * Finds the oldest generation that is still needed. All are needed while a gateway does not
-   * answer, because it may lack the current one and write pages under an old one.
+   * answer, because it may lack the current one and write data under an old one.
    */
   private KeyStatus collectKeyStatus() throws InterruptedException {
     List<Keyring> keyrings = documents.getKeyring().readCommittedValues();

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param keyring used only for keyed hashes, which no rotation changes
  * @param credentialsCurrent whether this gateway has lately compared its credentials with enough
  *     others to know of every revocation
- * @param isolatesRequesters false with the paged engine, whose shards have one queue for all
  */
 public record ApiEnvironment(
     Keyring keyring,
@@ -23,14 +22,13 @@ public record ApiEnvironment(
     BooleanSupplier credentialsCurrent,
     AuditLog auditLog,
     MemoryBudget budget,
-    RequestMetrics metrics,
-    boolean isolatesRequesters) {
+    RequestMetrics metrics) {
   public ApiEnvironment {
     keyring = keyring.retainIndexSecretOnly();
   }
 
   Requester selectRequester(@Nullable Caller caller, boolean isBulk) {
-    if (caller == null || !isolatesRequesters) {
+    if (caller == null) {
       return Requester.DEFAULT;
     }
     return isBulk ? caller.getRequester().toBulk() : caller.getRequester();

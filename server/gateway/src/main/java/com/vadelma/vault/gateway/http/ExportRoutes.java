@@ -25,16 +25,11 @@ public final class ExportRoutes {
   private static final int MAX_RUNNING_EXPORTS = 64;
   private static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
 
-  /** Takes a partition number and returns its tags, packed. */
-  private static final PeerMethod<Integer, byte[]> LIST_TAGS =
-      new PeerMethod<>("export.tags", Integer.class, byte[].class);
-
   private record TagsRequest(int shard, int partition) {}
 
   /** A {@link Shard.TagListing}, with its tags packed. */
   private record TagsResponse(byte[] packedTags, List<Integer> children) {}
 
-  /** Replaces {@link #LIST_TAGS}, which release 0.2.0 knows, once the cluster has split a shard. */
   private static final PeerMethod<TagsRequest, TagsResponse> LIST_SHARD_TAGS =
       new PeerMethod<>("export.shard-tags", TagsRequest.class, TagsResponse.class);
 
@@ -52,7 +47,6 @@ public final class ExportRoutes {
     this.environment = environment;
     quota = new ConnectionQuota(environment.budget());
     initialShardCount = shards.getShardMap().initialShardCount();
-    handlers.addHandler(LIST_TAGS, this::listUnsplitTags);
     handlers.addHandler(LIST_SHARD_TAGS, this::listLocalTags);
   }
 
@@ -77,15 +71,6 @@ public final class ExportRoutes {
   /** Consecutive partitions belong to different shards, which spreads a parallel export. */
   private int selectShard(int partition) {
     return partition % initialShardCount;
-  }
-
-  private byte[] listUnsplitTags(int partition)
-      throws IOException, InterruptedException, ExecutionException {
-    TagsResponse response = listLocalTags(new TagsRequest(selectShard(partition), partition));
-    if (!response.children().isEmpty()) {
-      throw new IOException("the caller's shard map lacks the shards " + response.children());
-    }
-    return response.packedTags();
   }
 
   private TagsResponse listLocalTags(TagsRequest request)
@@ -146,10 +131,7 @@ public final class ExportRoutes {
 
   private TagsResponse fetchTags(Router router, TagsRequest request) throws InterruptedException {
     try {
-      return shards.getShardCount() == initialShardCount
-          ? new TagsResponse(
-              callLeader(router, request.shard(), LIST_TAGS, request.partition()), List.of())
-          : callLeader(router, request.shard(), LIST_SHARD_TAGS, request);
+      return callLeader(router, request.shard(), LIST_SHARD_TAGS, request);
     } catch (ExecutionException e) {
       throw new ProblemException(
           Problem.NOT_READY,

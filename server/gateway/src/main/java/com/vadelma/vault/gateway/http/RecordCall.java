@@ -263,23 +263,14 @@ class RecordCall extends ApiCall {
    * Records the idempotency key of a store of {@code body} without changing a record, and runs
    * {@code action}. Answers the request instead if the key has another result. The key is recorded
    * for the record id {@code scopeId}, and then for the request's id, under which a gateway of
-   * 0.3.0 may have stored the first attempt.
-   *
-   * <p>Such a gateway would answer a repetition with the failed condition of the second
-   * reservation. So while one is a member, this makes the store itself, as that gateway does.
+   * 0.3.0 may have stored the first attempt before the upgrade.
    */
   final void reserveIdempotencyKey(
       byte[] scopeId, byte[] body, Exchange exchange, Runnable action) {
     routeReservation(
         createReservation(scopeId, body),
         exchange,
-        () ->
-            routeReservation(
-                context.getRouter().hasOlderPeer()
-                    ? createStore(body, true)
-                    : createReservation(id, body),
-                exchange,
-                action));
+        () -> routeReservation(createReservation(id, body), exchange, action));
   }
 
   /** Returns a delete whose condition cannot hold. */

@@ -1,9 +1,6 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.Redundancy;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.gateway.endpoints.WorkerStatus;
 import com.vadelma.vault.shard.api.EngineStatus;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
@@ -102,7 +99,6 @@ public record ClusterReport(
    *
    * @param currentMembers the members that follow the leader closely, and the leader
    * @param balanced whether the members and the leader are those that the membership prescribes
-   * @param oldExtents those of an earlier release, which the sweep has yet to convert
    * @param minSpareRatio as in the status of its leader; null if that is unknown
    * @param engine as in the status of its leader
    */
@@ -117,9 +113,7 @@ public record ClusterReport(
       long liveBytes,
       int repairBacklogExtents,
       int backupBacklogExtents,
-      long sweepBacklogPages,
       int quarantinedPages,
-      long oldExtents,
       long stripedExtents,
       @Nullable Double minSpareRatio,
       @Nullable EngineStatus engine) {}
@@ -164,12 +158,6 @@ public record ClusterReport(
         && 2 * listVoters().stream().filter(GatewayReport::reachable).count() > listVoters().size()
         && shards.stream()
             .noneMatch(shard -> shard.refusalCause() == RefusalCause.RECOVERY_REQUIRED);
-  }
-
-  /** Returns the redundancy of the new extents of {@code shards} on {@code activeNodes}. */
-  static Redundancy selectRedundancy(List<ShardReport> shards, List<StorageMember> activeNodes) {
-    boolean isOblivious = shards.stream().anyMatch(shard -> shard.engine() != null);
-    return Redundancy.forStripes(activeNodes, isOblivious ? Engine.OBLIVIOUS : Engine.PAGED);
   }
 
   List<GatewayReport> listVoters() {

@@ -3,7 +3,7 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.Release;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.Placement;
@@ -72,9 +72,7 @@ final class ClusterSnapshot {
     var gateways =
         membership.gateways().stream().map(each -> describeGateway(each, shards)).toList();
     var providers =
-        IntStream.range(0, Membership.PROVIDER_COUNT)
-            .mapToObj(provider -> describeProvider(provider, shards))
-            .toList();
+        IntStream.range(0, Membership.PROVIDER_COUNT).mapToObj(this::describeProvider).toList();
     var nodes = membership.nodes().stream().map(this::describeNode).toList();
     var diagnosis = new Diagnosis(now, replicaCount);
     gateways.forEach(
@@ -143,7 +141,7 @@ final class ClusterSnapshot {
     addedWarnings.add(warning);
   }
 
-  /** Returns empty unless every shard serves, with a leader of release 0.4.0 or later. */
+  /** Returns empty unless every shard serves. */
   Optional<ErasureTracker.Observation> createObservation(Instant start) {
     var ranges = new ArrayList<ExtentRange>();
     var backupPositions = new ArrayList<Long>();
@@ -256,8 +254,6 @@ final class ClusterSnapshot {
           0,
           0,
           0,
-          0,
-          0,
           null,
           null);
     }
@@ -274,9 +270,7 @@ final class ClusterSnapshot {
         leader.shard().liveBytes(),
         leader.status().repairBacklogExtents(),
         leader.status().backupBacklogExtents(),
-        leader.status().sweepBacklogPages(),
         leader.shard().quarantinedPages(),
-        leader.shard().extents().old(),
         leader.shard().extents().striped(),
         leader.status().minSpareRatio(),
         leader.status().engine());
@@ -303,19 +297,13 @@ final class ClusterSnapshot {
                     isLeaderCurrent(shard.shard())
                         && shard.currentMembers().size() >= replicaCount);
     boolean haveReplicasMoved = member.draining() && hostedCount == 0 && areSuccessorsCurrent;
-    // Every gateway keeps its vote during an upgrade, but a silent one has already stopped.
-    boolean isSilentInUpgrade =
-        status == null
-            && statuses.values().stream()
-                .map(GatewayStatus::version)
-                .anyMatch(Release.VERSIONS_BEFORE_0_4::contains);
     return new GatewayReport(
         name,
         status == null ? null : status.version(),
         status != null,
         member.draining(),
         haveReplicasMoved,
-        haveReplicasMoved && (!membership.isUndrained(name) || isSilentInUpgrade),
+        haveReplicasMoved && !membership.isUndrained(name),
         hostedCount,
         (int) shards.stream().filter(shard -> name.equals(shard.leader())).count(),
         status == null ? null : status.certificateExpiry(),
@@ -331,7 +319,7 @@ final class ClusterSnapshot {
         .toList();
   }
 
-  private ProviderReport describeProvider(int provider, List<ShardReport> shards) {
+  private ProviderReport describeProvider(int provider) {
     boolean hasReachableNode =
         membership.nodes().stream()
             .anyMatch(node -> node.provider() == provider && getProbe(node.name()).reachable());
@@ -340,7 +328,7 @@ final class ClusterSnapshot {
         hasReachableNode
             && streamLeaders()
                 .noneMatch(leader -> leader.status().unreachableProviders().contains(provider)),
-        ClusterReport.selectRedundancy(shards, membership.listActiveNodes(provider)).toString());
+        Redundancy.forStripes(membership.listActiveNodes(provider)).toString());
   }
 
   private NodeReport describeNode(StorageMember member) {

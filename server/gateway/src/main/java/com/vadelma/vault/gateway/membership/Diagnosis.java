@@ -246,18 +246,11 @@ final class Diagnosis {
     if (shard.backupBacklogExtents() > 0) {
       addRedundancyProblem(describeBackupBacklog(shard));
     }
-    if (shard.oldExtents() > 0) {
-      warnings.add(
-          "%s has %d extents of an earlier release, which the sweep is converting"
-              .formatted(subject, shard.oldExtents()));
-    }
     EngineStatus engine = shard.engine();
     if (shard.quarantinedPages() > 0) {
       addRedundancyProblem(
-          engine == null
-              ? subject + " has " + shard.quarantinedPages() + " unreadable pages"
-              : "%s has %d unreadable blocks; 'vadelma unreadable' lists their records"
-                  .formatted(subject, shard.quarantinedPages()));
+          "%s has %d unreadable blocks; 'vadelma unreadable' lists their records"
+              .formatted(subject, shard.quarantinedPages()));
     }
     if (engine != null && !engine.keptExtents().isEmpty()) {
       warnings.add(describeKeptExtents(subject, engine.keptExtents()));

@@ -145,8 +145,8 @@ final class ErasureTracker {
   void onOutage(List<Integer> retainingShards) {
     obstacle =
         retainingShards.isEmpty()
-            ? "a shard is out of service, being split or not upgraded"
-            : "shards %s may retain records that a finished split moved; check their quarantined pages, and that their children serve"
+            ? "a shard is out of service or being split"
+            : "shards %s may retain records that a finished split moved; check their unreadable blocks, and that their children serve"
                 .formatted(retainingShards);
   }
 
@@ -214,7 +214,7 @@ final class ErasureTracker {
               .toList();
       if (!shards.isEmpty()) {
         obstacle =
-            "shards %s still use older extents; check their unreadable data, and that their sweep or refresh advances"
+            "shards %s still use older extents; check their unreadable data, and that their refresh advances"
                 .formatted(shards);
       } else if (!servers.isEmpty()) {
         obstacle =
@@ -261,11 +261,8 @@ final class ErasureTracker {
     }
     boolean hasDeletedExtents =
         probe.hasDeletedExtents(
-            node,
-            incarnation,
-            pending.sample().nextExtentNumbers(),
-            pending.releasedNumbers(),
-            pending.sample().backupPositions());
+            node, incarnation, pending.releasedNumbers(), pending.sample().backupPositions());
+
     if (node.kind() == StorageKind.POSTGRESQL) {
       // Its partitions are truncated, but the load of a dump can bring an extent back.
       return hasDeletedExtents;

@@ -7,14 +7,12 @@ import com.vadelma.vault.common.Membership.WorkerMember;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
-import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -142,13 +140,6 @@ public record MembershipChange(Membership current, Membership next) {
     if (listVoteChanges().isEmpty()) {
       return List.of();
     }
-    if (!next.nonVotingGateways().isEmpty()
-        && report.gateways().stream()
-            .map(GatewayReport::version)
-            .filter(Objects::nonNull)
-            .anyMatch(Release.VERSIONS_BEFORE_0_4::contains)) {
-      return List.of("a gateway runs a release in which all gateways vote; finish the upgrade");
-    }
     // A gateway that the report lacks is added by an earlier step, which requires that it answers.
     long reachableCount =
         next.listVoterNames().stream()
@@ -259,7 +250,6 @@ public record MembershipChange(Membership current, Membership next) {
             name -> report.findNode(name).filter(NodeReport::inService).isPresent(),
             replicaCount);
     obstacles.addAll(listVoteObstacles(report));
-    checkZoneSupport(report, obstacles);
     if (!obstacles.isEmpty()) {
       return obstacles;
     }
@@ -370,27 +360,6 @@ public record MembershipChange(Membership current, Membership next) {
             > Math.max(0.5, VoterPlanner.computeLargestShare(current))) {
       obstacles.add("one zone would hold a majority of the voting gateways");
     }
-  }
-
-  /** A silent gateway may run any release. */
-  private void checkZoneSupport(ClusterReport report, List<String> obstacles) {
-    if (usesZones(report.membership()) || !usesZones(next)) {
-      return;
-    }
-    for (GatewayReport gateway : report.gateways()) {
-      if (report.membership().isUndrained(gateway.name())
-          && (gateway.version() == null
-              || Release.VERSIONS_BEFORE_0_5.contains(gateway.version()))) {
-        obstacles.add(
-            "zones need release 0.5.0 or later on every gateway; start or upgrade "
-                + gateway.name());
-      }
-    }
-  }
-
-  private static boolean usesZones(Membership membership) {
-    return !membership.learnerGateways().isEmpty()
-        || !membership.getZoneLayout().groupGatewaysByZone().isEmpty();
   }
 
   private void checkNodes(Predicate<String> isDrained, List<String> obstacles) {

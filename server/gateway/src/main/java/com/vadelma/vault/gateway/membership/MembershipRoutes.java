@@ -53,7 +53,7 @@ public final class MembershipRoutes {
             splitter,
             caller,
             probe,
-            new ErasureProbe(transport, keyringSource, config.shardSettings().engine()));
+            new ErasureProbe(transport, keyringSource));
   }
 
   /** Starts periodic inspections, whose results appear in {@code metrics}. */

@@ -3,7 +3,6 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
@@ -120,12 +119,10 @@ public final class ShardSplitter implements AutoCloseable {
     if (shardMap.get().countShards() == target.shardCount()) {
       return target;
     }
-    // A child on an earlier release cannot list its placeholders, so its parent would never finish.
-    if (!shardMap.areAllGatewaysUpgraded() || !supportsPlaceholdersEverywhere()) {
+    if (!areAllGatewaysReachable()) {
       throw new ProblemException(
           Problem.CONFLICT,
-          "The split is refused: every gateway must be reachable and run release 0.4.0 or later."
-              + " Run 'vadelma status'.");
+          "The split is refused: every gateway must be reachable ." + " Run 'vadelma status'.");
     }
     checkMapIsComplete();
     ShardMap plan = planSplit(shardMap.get(), target.shardCount());
@@ -178,9 +175,7 @@ public final class ShardSplitter implements AutoCloseable {
       try {
         Thread.sleep(POLL_INTERVAL);
         ShardMap map = shardMap.get();
-        if (map.hasUnfinishedSplit()
-            && !shards.allowsPlaceholders()
-            && supportsPlaceholdersEverywhere()) {
+        if (map.hasUnfinishedSplit() && !shards.allowsPlaceholders() && areAllGatewaysReachable()) {
           shards.enablePlaceholders();
         }
         LeaderClaim leader = router.getLeaders().get(0);
@@ -197,14 +192,11 @@ public final class ShardSplitter implements AutoCloseable {
     }
   }
 
-  /** Returns whether every gateway that is not drained answers, with release 0.4.0 or later. */
-  private boolean supportsPlaceholdersEverywhere() throws InterruptedException {
+  /** Returns whether every gateway that is not drained answers. */
+  private boolean areAllGatewaysReachable() throws InterruptedException {
     for (String gateway : membership.get().listUndrainedNames()) {
       try {
-        if (Release.VERSIONS_BEFORE_0_4.contains(
-            router.callGateway(gateway, GatewayStatus.FETCH, true).get().version())) {
-          return false;
-        }
+        var _ = router.callGateway(gateway, GatewayStatus.FETCH, true).get();
       } catch (ExecutionException e) {
         return false;
       }

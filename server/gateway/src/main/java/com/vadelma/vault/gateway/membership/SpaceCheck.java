@@ -30,7 +30,7 @@ record SpaceCheck(ClusterReport report) {
 
   private static final int BYTES_PER_MIB = 1 << 20;
 
-  /** What an oblivious shard without records needs at a provider, before parity. */
+  /** What a shard without records needs at a provider, before parity. */
   private static final long EMPTY_SHARD_BYTES = 100L * BYTES_PER_MIB;
 
   /** Oblivious shards refuse to grow beyond this fraction, which their jobs need as a margin. */
@@ -69,14 +69,13 @@ record SpaceCheck(ClusterReport report) {
     return (1 + childBytes / presentBytes) / MAX_USED_FRACTION;
   }
 
-  /** A split cannot be cancelled, and an oblivious shard stops when its jobs find no space. */
+  /** A split cannot be cancelled, and a shard stops when its jobs find no space. */
   private Optional<String> findUnknownCapacity(
       int provider, Function<String, PostgresqlConnection> settingsReader) {
     return report.membership().listActiveNodes(provider).stream()
         .filter(
             node ->
                 node.kind() == StorageKind.POSTGRESQL
-                    && sumLeaderEstimates(provider).isPresent()
                     && settingsReader.apply(node.name()).capacityMib() == null)
         .map(node -> "the free space of " + node.name() + " is unknown; set its capacity_mib first")
         .findFirst();
@@ -93,7 +92,7 @@ record SpaceCheck(ClusterReport report) {
     if (minCapacityBytes.isEmpty()) {
       return Optional.empty();
     }
-    Redundancy redundancy = ClusterReport.selectRedundancy(report.shards(), nodes);
+    Redundancy redundancy = Redundancy.forStripes(nodes);
     double columnBytes = growthFactor * estimateRequiredBytes(provider) / redundancy.width();
     // An unreachable node counts like the smallest of the others.
     long[] capacities =
@@ -107,11 +106,11 @@ record SpaceCheck(ClusterReport report) {
             requiredBytes,
             redundancy.nodeCount(),
             capacities);
-    // The oblivious engine moves an extent by rewriting it in the new layout.
+    // An extent moves by being rewritten in the new layout.
     if (shortage.isPresent() || sumLeaderEstimates(provider).isPresent()) {
       return shortage;
     }
-    // Peers copy an extent in its present layout, which may be narrower than that of new ones.
+    // Without a leader's estimate, assumes that the shares keep their present, narrower layout.
     double presentBytes =
         report.membership().nodes().stream()
             .filter(node -> nodes.stream().anyMatch(node::isPeerOf))
@@ -203,9 +202,9 @@ record SpaceCheck(ClusterReport report) {
   }
 
   /**
-   * Returns empty for the paged engine. The oblivious one stores different amounts at each
-   * provider, and its arrays grow for a while after its records. A shard without a leader counts
-   * like the mean of the others.
+   * Returns empty if no leader has an estimate. A shard stores different amounts at each provider,
+   * and its arrays grow for a while after its records. A shard without a leader counts like the
+   * mean of the others.
    */
   private Optional<Double> sumLeaderEstimates(int provider) {
     OptionalDouble meanBytes =
@@ -217,7 +216,7 @@ record SpaceCheck(ClusterReport report) {
   }
 
   /**
-   * Returns the bytes of one provider's pages without copies or parity. All providers hold the same
+   * Returns the bytes of one provider's slots without copies or parity. All providers hold the same
    * amount, so the median tolerates one false or incomplete report.
    */
   private double estimateShareBytes() {
@@ -241,8 +240,8 @@ record SpaceCheck(ClusterReport report) {
     List<StorageMember> nodes = listNodes(provider);
     double minBytes =
         MIN_LOADED_FRACTION * nodes.stream().mapToLong(this::getUsedBytes).max().orElse(0);
-    return ClusterReport.selectRedundancy(
-        report.shards(), nodes.stream().filter(node -> getUsedBytes(node) >= minBytes).toList());
+    return Redundancy.forStripes(
+        nodes.stream().filter(node -> getUsedBytes(node) >= minBytes).toList());
   }
 
   private List<StorageMember> listNodes(int provider) {

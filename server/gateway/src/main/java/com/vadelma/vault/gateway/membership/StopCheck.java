@@ -178,7 +178,7 @@ public final class StopCheck {
                       Objects.requireNonNullElse(node.spareBytes(), 0L)))
           .ifPresent(space -> spaces.put(member, space));
     }
-    Redundancy redundancy = ClusterReport.selectRedundancy(report.shards(), activeNodes);
+    Redundancy redundancy = Redundancy.forStripes(activeNodes);
     double spareRatio = NodeSpace.computeSpareRatio(spaces, redundancy);
     Predicate<StorageMember> hasSpace =
         member -> findRemainingNode.apply(member).filter(node -> !node.lowSpace()).isPresent();

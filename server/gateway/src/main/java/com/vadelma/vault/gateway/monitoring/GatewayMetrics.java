@@ -41,16 +41,13 @@ public final class GatewayMetrics {
     addShardGauge("records", "Live records", ShardStatus::recordCount);
     addShardGauge("live_bytes", "Bytes of live records", ShardStatus::liveBytes);
     addShardGauge("stored_slots", "Shares stored at each provider", ShardStatus::storedSlots);
-    addShardGauge("quarantined_pages", "Unreadable pages", ShardStatus::quarantinedPages);
+    addShardGauge("quarantined_pages", "Unreadable blocks", ShardStatus::quarantinedPages);
     addShardGauge("oldest_key_generation", "Oldest key in use", ShardStatus::oldestKeyGeneration);
     addShardGauge(
         "oldest_extent_age_seconds",
         "Age of the oldest extent",
         GatewayMetrics::getErasureAgeSeconds);
-    addLeaderGauge("pad_pool_size", "Fewest unused pads at a provider", LeaderStatus::padPoolSize);
-    addLeaderGauge("relocation_pool_size", "Entries to relocate", LeaderStatus::shufflePoolSize);
-    addLeaderGauge(
-        "sweep_backlog_pages", "Pages beyond the space factor", LeaderStatus::sweepBacklogPages);
+    addLeaderGauge("pad_pool_size", "Log cells whose pads are written", LeaderStatus::padPoolSize);
     addLeaderGauge(
         "repair_backlog_extents", "Extents that lack a copy", LeaderStatus::repairBacklogExtents);
     addEngineGauges();

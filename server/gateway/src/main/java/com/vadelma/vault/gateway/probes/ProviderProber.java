@@ -7,7 +7,6 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.Scheduler;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.consensus.ProviderDelays;
 import com.vadelma.vault.consensus.comparison.Delay;
 import com.vadelma.vault.consensus.comparison.ProbeTimer;
@@ -168,12 +167,12 @@ public final class ProviderProber implements ProviderDelays, AutoCloseable {
   private List<StorageMember> selectProbedNodes(List<StorageMember> nodes) {
     return nodes.stream()
         .filter(node -> !getState(node).isSilent)
-        .limit(Redundancy.forStripes(nodes, Engine.OBLIVIOUS).nodeCount())
+        .limit(Redundancy.forStripes(nodes).nodeCount())
         .toList();
   }
 
   static int computeWriteQuorum(List<StorageMember> nodes) {
-    return Math.min(Redundancy.forStripes(nodes, Engine.OBLIVIOUS).getWriteQuorum(), nodes.size());
+    return Math.min(Redundancy.forStripes(nodes).getWriteQuorum(), nodes.size());
   }
 
   private void probeNode(StorageMember node) {

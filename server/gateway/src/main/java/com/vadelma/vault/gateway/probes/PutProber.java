@@ -6,7 +6,6 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.Scheduler;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.consensus.ProviderDelays.PutReport;
 import com.vadelma.vault.consensus.comparison.Delay;
 import com.vadelma.vault.protocol.BufferPut;
@@ -241,7 +240,7 @@ public final class PutProber {
         .filter(
             node -> {
               List<StorageMember> active = current.listActiveNodes(node.provider());
-              Redundancy redundancy = Redundancy.forStripes(active, Engine.OBLIVIOUS);
+              Redundancy redundancy = Redundancy.forStripes(active);
               return active.stream().filter(other -> nodeIds.contains(other.id())).count()
                   > redundancy.nodeCount() - redundancy.getWriteQuorum();
             })

@@ -35,6 +35,7 @@ final class InboundLink extends Link {
   private int runningOperationCount;
   private long lastOutcomeNanos;
   private List<String> relayTargets = List.of();
+  private boolean hasAnsweredHeartbeat;
 
   InboundLink(
       Channel channel,
@@ -81,10 +82,8 @@ final class InboundLink extends Link {
     while (payload.isReadable()) {
       received.add(OperationCodec.readText(payload));
     }
-    if (received.remove(CLOCK_CAPABILITY)) {
-      enableClockFrames();
-    }
-    if (!received.equals(relayTargets)) {
+    if (!hasAnsweredHeartbeat || !received.equals(relayTargets)) {
+      hasAnsweredHeartbeat = true;
       relayTargets = received;
       sendHeartbeat();
     }

@@ -6,7 +6,6 @@ import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Scheduler;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.engine.workers.JobService;
 import com.vadelma.vault.engine.workers.JobTransport;
 import io.netty.channel.EventLoop;
@@ -31,7 +30,6 @@ public final class JobLinks implements JobTransport {
       Membership source, Membership peers, List<String> workers, List<String> gateways) {}
 
   private final String gatewayName;
-  private final boolean hasJobs;
   private final Supplier<Membership> membership;
   private final Scheduler loop;
   private final PeerConnector connector;
@@ -39,7 +37,6 @@ public final class JobLinks implements JobTransport {
 
   public JobLinks(EventLoop eventLoop, RoutingEnvironment routing, GatewayConfig config) {
     gatewayName = config.name();
-    hasJobs = config.shardSettings().engine() == Engine.OBLIVIOUS;
     membership = routing.membership();
     hosts = selectHosts(membership.get());
     loop = new EventLoopScheduler(eventLoop);
@@ -52,9 +49,7 @@ public final class JobLinks implements JobTransport {
             routing.callHandlers(),
             routing.clock());
     connector = new PeerConnector(eventLoop, loop, environment, () -> {});
-    if (hasJobs) {
-      loop.execute(connector::maintainConnections);
-    }
+    loop.execute(connector::maintainConnections);
   }
 
   /** Serves the requests of other processes' links with {@code service}. */
@@ -87,7 +82,7 @@ public final class JobLinks implements JobTransport {
     var workers = new ArrayList<String>();
     var gateways = new ArrayList<String>();
     GatewayMember self = current.findGateway(gatewayName).orElse(null);
-    if (self != null && hasJobs) {
+    if (self != null) {
       peers.add(self);
       current.workers().forEach(worker -> addPeer(worker.toPeer(), peers, workers));
       // A gateway on this machine has no other cores and no other network link.

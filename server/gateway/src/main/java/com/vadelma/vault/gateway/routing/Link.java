@@ -53,12 +53,6 @@ abstract class Link extends ByteToMessageDecoder {
     CLOCK
   }
 
-  /**
-   * The relay target with which a gateway announces that it supports {@link FrameType#CLOCK}. No
-   * gateway has this name, so release 0.3.0 ignores it.
-   */
-  static final String CLOCK_CAPABILITY = "";
-
   static final int MAX_MESSAGE_BYTES = SplitEnvironment.MAX_MESSAGE_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
@@ -70,7 +64,7 @@ abstract class Link extends ByteToMessageDecoder {
           .build();
 
   private static final FrameType[] FRAME_TYPES = FrameType.values();
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int CHUNK_BYTES = MemoryBudget.MAX_SMALL_BYTES;
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final int MAX_CHUNKS_PER_FLUSH = 4;
@@ -115,7 +109,6 @@ abstract class Link extends ByteToMessageDecoder {
   private int silentIntervals;
   private int pendingSilentIntervals;
   private boolean isPeerIncompatible;
-  private boolean sendsClockFrames;
 
   Link(Channel channel, Scheduler loop, MemoryBudget budget, ClusterClock clock, int gatewayCount) {
     idleHeartbeatIntervals =
@@ -147,10 +140,6 @@ abstract class Link extends ByteToMessageDecoder {
   /** Returns whether the peer has sent a frame of another format version. */
   final boolean isPeerIncompatible() {
     return isPeerIncompatible;
-  }
-
-  final boolean sendsClockFrames() {
-    return sendsClockFrames;
   }
 
   final boolean hasPartialMessage() {
@@ -190,19 +179,9 @@ abstract class Link extends ByteToMessageDecoder {
     return true;
   }
 
-  /** Call when the peer has shown that it supports {@link FrameType#CLOCK}. */
-  final void enableClockFrames() {
-    if (!sendsClockFrames) {
-      sendsClockFrames = true;
-      sendHeartbeat();
-    }
-  }
-
   final void sendHeartbeat() {
     if (channel.isActive()) {
-      if (sendsClockFrames) {
-        appendFrame(FrameType.CLOCK, 0, clock.getTime()::writeTo);
-      }
+      appendFrame(FrameType.CLOCK, 0, clock.getTime()::writeTo);
       appendFrame(FrameType.HEARTBEAT, 0, this::writeHeartbeat);
       flushTask.requestRun();
     }
@@ -300,10 +279,7 @@ abstract class Link extends ByteToMessageDecoder {
     FrameType type = OperationCodec.readEnum(frame, FRAME_TYPES);
     switch (type) {
       case HEARTBEAT -> handleHeartbeat(frame);
-      case CLOCK -> {
-        clock.mergeTime(ClusterTime.readFrom(frame));
-        enableClockFrames();
-      }
+      case CLOCK -> clock.mergeTime(ClusterTime.readFrom(frame));
       case CONTINUATION -> receiveChunk(frame);
       case OPERATION, CALL, RELAYED_OPERATION, RELAYED_CALL -> receiveMessage(type, frame);
     }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * operation: [requester] | kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id, media type (stores)
- *            | start time (writes with a deadline; release 0.3.0 omits and skips it)
- * requester: kind (1) | id (8) | priority (1); only with the oblivious engine
+ *            | start time (writes with a deadline)
+ * requester: kind (1) | id (8) | priority (1)
  * start time: clock id (8) | milliseconds (8)
  * versions:  count (1; -1 if absent) | count x version (8)
  * key:       present (1) | high (8) | low (4) | fingerprint (8)
@@ -80,11 +80,11 @@ final class OperationCodec {
             output,
             fetch.metadataOnly() ? OperationKind.FETCH_METADATA : OperationKind.FETCH,
             fetch);
-        // An optional last field, which release 0.2.0 skips with the rest of the frame.
+        // The last two fields are optional.
         if (fetch.maxBodyBytes() != Operation.MAX_BODY_BYTES || fetch.watchesAbsence()) {
           output.writeInt(fetch.maxBodyBytes());
         }
-        // A further one, which release 0.3.0 skips.
+
         if (fetch.watchesAbsence()) {
           output.writeBoolean(true);
         }
@@ -201,7 +201,7 @@ final class OperationCodec {
     };
   }
 
-  /** Writes an optional last field, which release 0.3.0 skips with the rest of the frame. */
+  /** Writes an optional last field. */
   private static void writeEffect(ByteBuf output, @Nullable WriteEffect effect) {
     if (effect != null) {
       output.writeBytes(effect.toBytes());

@@ -51,11 +51,6 @@ final class OutboundLink extends Link {
     return claimsByGateway.containsKey(target);
   }
 
-  /** Returns whether the peer sends heartbeats without a clock, as releases before 0.4.0 do. */
-  boolean isPeerOlder() {
-    return canReach(gateway) && !sendsClockFrames();
-  }
-
   List<LeaderClaim> getClaims(String target) {
     return claimsByGateway.getOrDefault(target, List.of());
   }
@@ -98,7 +93,6 @@ final class OutboundLink extends Link {
 
   @Override
   void writeHeartbeat(ByteBuf output) {
-    OperationCodec.writeText(output, CLOCK_CAPABILITY);
     relayTargets.get().forEach(target -> OperationCodec.writeText(output, target));
   }
 
@@ -137,7 +131,8 @@ final class OutboundLink extends Link {
       requireRequest(calls.remove(number), number).complete(body);
     } else {
       requireRequest(calls.remove(number), number)
-          .completeExceptionally(new CallFailedException(gateway, isPeerOlder()));
+          .completeExceptionally(
+              new IOException("gateway " + gateway + " failed the call; see its log"));
     }
   }
 

@@ -39,8 +39,6 @@ final class PeerConnector {
   private final Map<String, Channel> channels = new HashMap<>();
   private final Map<String, OutboundLink> links = new HashMap<>();
 
-  private final PeerReleases releases = new PeerReleases();
-
   /** The gateways that sent another format version, until they stop or a link works. */
   private final Set<String> incompatibleGateways = new HashSet<>();
 
@@ -95,13 +93,8 @@ final class PeerConnector {
     return claims;
   }
 
-  boolean hasOlderPeer() {
-    links.forEach(releases::recordLink);
-    return environment.membership().get().listGatewayNames().stream().anyMatch(releases::isOlder);
-  }
-
   private void handleLinkChange() {
-    links.forEach(releases::recordLink);
+
     links.forEach(
         (name, link) -> {
           if (link.isPeerIncompatible()) {

@@ -106,11 +106,6 @@ public final class Router implements PeerCaller {
         : map.getChild(shard).parent();
   }
 
-  /** Returns whether a member ran a release before 0.4.0 when it was last connected. */
-  public boolean hasOlderPeer() {
-    return peers.hasOlderPeer();
-  }
-
   /** Returns the known leaders by shard. Thread-safe. */
   public Map<Integer, LeaderClaim> getLeaders() {
     return status.leaders();

@@ -6,16 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.DocumentCipher;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.protocol.ShareCode;
-import com.vadelma.vault.shard.MemoryProviders;
+import com.vadelma.vault.storage.memory.MemoryProviders;
 import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -23,10 +25,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DocumentBackupTest {
   private static final int ERASURE_DEADLINE_SECONDS = 3600;
@@ -49,7 +54,7 @@ class DocumentBackupTest {
       new DocumentBackup<>(
           DocumentType.CREDENTIALS,
           keyring,
-          new ShardSettings(512, 3, 1000, ERASURE_DEADLINE_SECONDS, 60, 64, 16),
+          new ShardSettings(1000, ERASURE_DEADLINE_SECONDS, 60),
           this::sendRequest);
   private BiFunction<StorageMember, Response, Response> responseEditor = (_, response) -> response;
 
@@ -93,17 +98,24 @@ class DocumentBackupTest {
     assertThat(backup.readNewestValue(INITIAL, MEMBERSHIP)).isEqualTo(INITIAL);
   }
 
-  @Test
-  void copyInTheShorterBlocksOfDataPiecesIsRead() throws IOException {
+  /** The sizes are those of a piece of the smallest page, and of the largest page. */
+  @ParameterizedTest
+  @ValueSource(ints = {129, 32_768})
+  void copyInTheBlocksOfAnEarlierReleaseIsRead(int blockBytes) {
     Credentials newest = createCredentials(2, 1000);
-    new DocumentCopies<>(
-            DocumentType.CREDENTIALS,
-            MEMBERSHIP.nodes().getFirst(),
-            keyring,
-            ShareCode.of(4).getPieceBytes(512),
-            this::sendRequest,
-            Duration.ofSeconds(1))
-        .writeCopy(new DocumentCopies.Copy<>(0, newest), Duration.ofSeconds(1));
+    StorageMember node = MEMBERSHIP.nodes().getFirst();
+    String name = DocumentType.CREDENTIALS.name();
+    var cipher = new DocumentCipher(keyring, name, node.provider());
+    var sealed =
+        cipher.sealDocument(Json.toBytes(Map.of("time_millis", 0, name, newest)), blockBytes);
+    List<Label> labels =
+        IntStream.range(0, sealed.bytes().length / blockBytes)
+            .mapToObj(index -> Label.fromBytes(cipher.computeBlockLabel(sealed.name(), index)))
+            .toList();
+    var put =
+        new Request.Put(
+            cipher.computeOwner(), Label.fromBytes(sealed.name()), labels, sealed.bytes());
+    sendRequest(node, put, Long.MAX_VALUE / 2, _ -> {});
 
     assertThat(backup.readNewestValue(INITIAL, MEMBERSHIP)).isEqualTo(newest);
   }
@@ -202,7 +214,6 @@ class DocumentBackupTest {
         DocumentType.CREDENTIALS,
         MEMBERSHIP.nodes().getFirst(),
         keyring,
-        512,
         this::sendRequest,
         Duration.ofSeconds(1));
   }

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
@@ -17,9 +18,6 @@ class DrainedGatewayQuorumTest {
   private final Membership membership =
       new Membership(7, gateways, List.of(), List.of("g0", "g1", "g2"));
 
-  /** What release 0.3.0 decodes. */
-  record EarlierMembership(long version, List<GatewayMember> gateways) {}
-
   @Test
   void restartedGatewayServesWhileAllReplacedGatewaysAreStopped() {
     assertThat(isCurrentAfterPulls("g3", "g4", "g5"))
@@ -33,11 +31,12 @@ class DrainedGatewayQuorumTest {
   }
 
   @Test
-  void earlierReleaseDecodesTheSameVoters() {
-    byte[] message = MembershipMessage.encode(membership);
-    assertThat(Json.fromBytes(message, EarlierMembership.class).gateways())
-        .isEqualTo(gateways.subList(3, 6));
-    assertThat(MembershipMessage.decode(message)).isEqualTo(membership);
+  void ballotOfAnEarlierReleaseKeepsItsDrainedGateways() {
+    ObjectNode tree = Json.MAPPER.valueToTree(membership);
+    tree.set("all_gateways", tree.get("gateways"));
+    tree.putPOJO("gateways", gateways.subList(3, 6));
+
+    assertThat(MembershipMessage.decode(Json.toBytes(tree))).isEqualTo(membership);
   }
 
   private boolean isCurrentAfterPulls(String... peers) {

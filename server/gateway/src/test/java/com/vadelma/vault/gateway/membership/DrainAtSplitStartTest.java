@@ -58,8 +58,6 @@ class DrainAtSplitStartTest {
             0,
             0,
             0,
-            0,
-            0,
             null,
             null);
     var diagnosis = new Diagnosis(cluster.now, 3);

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.ShardStatus.ExtentRange;
-import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +36,6 @@ class ErasureTrackerTest {
 
   @TempDir Path directory;
   private final Keyring keyring = Keyring.generate(new SecureRandom());
-  private final ShardKeys secondShardKeys = new ShardKeys(1, () -> keyring);
   private ErasureTracker tracker;
   private List<StorageMember> members = MEMBERS;
   private Instant now = START;
@@ -133,14 +131,14 @@ class ErasureTrackerTest {
     var cluster = new TestCluster();
     now = now.plus(Duration.ofDays(2));
     tracker.onOutage(cluster.createSnapshot().listShardsWithMovedRecords());
-    assertThat(tracker.describeLateErasure(now).orElseThrow()).contains("not upgraded");
+    assertThat(tracker.describeLateErasure(now).orElseThrow()).contains("out of service");
 
     cluster.backupPosition = 1L;
     tracker.onOutage(cluster.createSnapshot().listShardsWithMovedRecords());
 
     assertThat(tracker.describeLateErasure(now).orElseThrow())
-        .contains("shards [0] may retain", "quarantined pages")
-        .doesNotContain("not upgraded");
+        .contains("shards [0] may retain", "unreadable blocks")
+        .doesNotContain("out of service");
   }
 
   @Test
@@ -224,16 +222,15 @@ class ErasureTrackerTest {
       return new Response.Rejected(state, "unsupported");
     }
     if (request instanceof Request.ListExtents list) {
+      var labels = new ArrayLabels(keyring, 1, listedProvider);
       Label extent =
-          secondShardKeys.computeExtentLabel(
-              listedProvider, new ItemId(ItemId.KIND_DATA, 1, 0, listedNumber));
-      // The sequence of a log segment's name is twice its position.
+          encodeLabel(labels, 7, ArrayLabels.packIndex(listedNumber, ArrayLabels.EXTENT_INDEX));
       Label segment =
-          secondShardKeys.computeExtentLabel(
-              listedProvider, new ItemId(ItemId.KIND_BACKUP, 1, 0, 2 * listedBackupPosition));
+          encodeLabel(
+              labels, listedBackupPosition, ArrayLabels.packIndex(1, ArrayLabels.BACKUP_INDEX));
       return new Response.Extents(
           state,
-          list.owner() == secondShardKeys.getOwner(listedProvider)
+          list.owner() == labels.getOwner()
               ? List.of(
                   new Response.ExtentSummary(extent, 1, 0),
                   new Response.ExtentSummary(segment, 1, 0))
@@ -241,6 +238,11 @@ class ErasureTrackerTest {
     }
     return new Response.Labels(
         state, node.kind() == StorageKind.NATIVE ? nodeTokens : databaseTokens);
+  }
+
+  private static Label encodeLabel(ArrayLabels labels, long... words) {
+    labels.encodeIds(words);
+    return new Label(words[0], words[1]);
   }
 
   /** Both shards open one extent an hour. */

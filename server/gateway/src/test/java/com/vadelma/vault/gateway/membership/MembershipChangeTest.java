@@ -88,18 +88,6 @@ class MembershipChangeTest {
   }
 
   @Test
-  void gatewayKeepsItsVoteDuringAnUpgradeButCanBeRemoved() {
-    cluster.gateways.add(createGateway(3, true));
-    cluster.gatewayVersions.put("g1", "0.3.0");
-    assertThat(MembershipChange.planDemotion(cluster.createReport())).isEmpty();
-    assertThat(cluster.createReport().findGateway("g3").orElseThrow().drained()).isFalse();
-    assertThat(listObstacles(next -> next.gateways().remove(3))).isEmpty();
-
-    cluster.stoppedNames.add("g3");
-    assertThat(cluster.createReport().findGateway("g3").orElseThrow().drained()).isTrue();
-  }
-
-  @Test
   void drainNeedsEnoughOtherMembers() {
     assertRefused(next -> next.gateways().set(0, createGateway(0, true)), "at least 3 gateways");
     Consumer<Membership> drain = next -> next.nodes().set(0, createNode(0, 0, true));

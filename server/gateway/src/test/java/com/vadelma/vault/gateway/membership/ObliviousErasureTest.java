@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.crypto.ArrayLabels;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.migration.reader.PagedKeys;
@@ -65,8 +64,7 @@ class ObliviousErasureTest {
     var probe =
         new ErasureProbe(
             (_, request, _, callback) -> callback.accept(answerRequest(request, extent)),
-            () -> keyring,
-            Engine.OBLIVIOUS);
+            () -> keyring);
     var tracker = new ErasureTracker(directory.resolve("erasure.json"), 3600, probe, 1000);
     for (long millis = 1000; millis < 5000; millis += 1000) {
       tracker.addObservation(

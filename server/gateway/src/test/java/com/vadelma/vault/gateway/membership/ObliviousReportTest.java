@@ -27,9 +27,7 @@ class ObliviousReportTest {
     for (int index = 3; index < 11; index++) {
       cluster.nodes.add(createNode(0, index, false));
     }
-    assertThat(cluster.createReport().providers().getFirst().layout()).isEqualTo("8+2");
 
-    cluster.engine = createStatus(List.of(), NO_BYTES);
     assertThat(cluster.createReport().providers().getFirst().layout()).isEqualTo("4+2");
   }
 

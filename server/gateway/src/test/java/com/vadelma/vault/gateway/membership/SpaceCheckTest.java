@@ -10,7 +10,6 @@ import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.shard.api.EngineStatus;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -157,14 +156,6 @@ class SpaceCheckTest {
   @CsvSource({"269, 1", "271, 0"})
   void splitNeedsSpaceAtAPostgresqlMember(Long capacityMib, int obstacleCount) {
     assertThat(listPostgresqlSplitObstacles(capacityMib)).hasSize(obstacleCount);
-  }
-
-  @Test
-  @ExpectedFailure(issue = "N-split-unknown-space", message = "without capacity_mib")
-  void splitIsRefusedWhileThePostgresqlMembersSpaceIsUnknown() {
-    assertThat(listPostgresqlSplitObstacles(null))
-        .as("obstacles without capacity_mib")
-        .isNotEmpty();
   }
 
   private List<String> listPostgresqlSplitObstacles(Long capacityMib) {

@@ -163,8 +163,6 @@ final class TestCluster {
             null,
             List.of(),
             0,
-            0,
-            0,
             repairBacklogExtents,
             backupBacklogExtents,
             views,

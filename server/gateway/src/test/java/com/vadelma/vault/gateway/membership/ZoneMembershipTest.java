@@ -86,17 +86,6 @@ class ZoneMembershipTest {
   }
 
   @Test
-  void zonesNeedEveryGatewayToAnswerWithARecentRelease() {
-    setLayout("---");
-    cluster.gatewayVersions.put("g1", "0.4.0");
-    cluster.stoppedNames.add("g2");
-    assertThat(listObstacles("abc"))
-        .satisfiesExactly(
-            first -> assertThat(first).endsWith("upgrade g1"),
-            second -> assertThat(second).endsWith("upgrade g2"));
-  }
-
-  @Test
   void drainThatLeavesTwoZonesIsRefused() {
     setLayout("abcab");
     assertThat(listObstacles("abCab")).singleElement().asString().contains("room for only 2");

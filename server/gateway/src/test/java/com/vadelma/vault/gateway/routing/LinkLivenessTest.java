@@ -22,8 +22,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A link to a silent peer in a cluster of 30 gateways, in virtual time. */
 class LinkLivenessTest implements Scheduler {
@@ -122,23 +120,8 @@ class LinkLivenessTest implements Scheduler {
   }
 
   @Test
-  void peerIsOlderUntilItShowsItsClock() {
-    assertThat(link.isPeerOlder()).isFalse();
+  void failedAnswerAnnouncesNoAuditStart(@TempDir Path directory) throws Exception {
     link.handleHeartbeat(Unpooled.copyInt(0));
-    assertThat(link.isPeerOlder()).isTrue();
-    link.enableClockFrames();
-    assertThat(link.isPeerOlder()).isFalse();
-  }
-
-  /** An older release has no handler for the announcement, and must not block the gateway. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void failedAnswerAnnouncesAnAuditStartOnlyIfThePeerIsOlder(
-      boolean isOlder, @TempDir Path directory) throws Exception {
-    link.handleHeartbeat(Unpooled.copyInt(0));
-    if (!isOlder) {
-      link.enableClockFrames();
-    }
     var response = new CompletableFuture<byte[]>();
     link.sendCall("g1", "audit.record-start", new byte[0], response);
     link.handleMessage(Link.FrameType.CALL, 0, Unpooled.copyBoolean(false), new byte[0]);
@@ -163,22 +146,7 @@ class LinkLivenessTest implements Scheduler {
       exchange.startAnnouncements();
       calls.await();
 
-      assertThat(exchange.isStartAnnounced(() -> List.of("g0", "g1"))).isEqualTo(isOlder);
+      assertThat(exchange.isStartAnnounced(() -> List.of("g0", "g1"))).isFalse();
     }
-  }
-
-  @Test
-  void disconnectedPeerKeepsItsLastKnownRelease() {
-    var releases = new PeerReleases();
-    link.handleHeartbeat(Unpooled.copyInt(0));
-    releases.recordLink("g1", link);
-
-    channel.finishAndReleaseAll();
-    releases.recordLink("g1", link);
-    assertThat(releases.isOlder("g1")).isTrue();
-
-    link.enableClockFrames();
-    releases.recordLink("g1", link);
-    assertThat(releases.isOlder("g1")).isFalse();
   }
 }

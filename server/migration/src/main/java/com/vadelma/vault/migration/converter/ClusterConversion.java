@@ -220,7 +220,7 @@ public final class ClusterConversion {
       ConversionPlan.ShardPlan plan, GatewayFiles gateway, ConversionOptions options)
       throws IOException, InterruptedException {
     GroupSeeder.Seed seed =
-        new ShardConverter(cluster, options, listener, plan.shard())
+        new ShardConverter(cluster, gateway.readPagedFormat(), options, listener, plan.shard())
             .convertShard(gateway.findLog(plan.shard()), plan.hasLogMajority());
     gateway.writeSeedDurably(plan.shard(), seed);
     return plan.shard();

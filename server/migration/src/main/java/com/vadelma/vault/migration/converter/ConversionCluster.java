@@ -9,7 +9,6 @@ import com.vadelma.vault.protocol.StorageTransport;
 /**
  * The documents of a stopped cluster, and this process's access to its providers.
  *
- * @param settings those of the paged engine
  * @param transport must be thread-safe
  * @param shardThreadCount how many shards this process converts at once
  */
@@ -29,7 +28,7 @@ public record ConversionCluster(
 
   /** Provides the threads and connections of one shard's engine. */
   public interface EngineFactory {
-    EngineHandle openEngine(int shard, ShardSettings obliviousSettings);
+    EngineHandle openEngine(int shard, ShardSettings settings);
   }
 
   /** {@code closer} ends the threads of {@code environment}. */

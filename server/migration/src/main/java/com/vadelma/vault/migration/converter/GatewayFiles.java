@@ -6,12 +6,13 @@ import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.common.ShardSettings.Engine;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.consensus.ratis.FileEraser;
 import com.vadelma.vault.consensus.ratis.StoredLog;
 import com.vadelma.vault.migration.converter.ConversionListener.CommitStep;
+import com.vadelma.vault.migration.reader.PagedFormat;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -53,18 +54,12 @@ public final class GatewayFiles implements AutoCloseable {
     stagingDirectory = directory.getPath().resolve(DataDirectory.CONVERSION_DIRECTORY);
   }
 
-  /** Returns whether a conversion has begun at the gateway, and has not ended. */
-  public static boolean hasUnfinishedAttempt(Path dataDirectory) {
-    return Files.exists(dataDirectory.resolve(DataDirectory.CONVERSION_DIRECTORY));
-  }
-
   public GatewayConfig getConfig() {
     return config;
   }
 
-  /** Returns whether the gateway has begun to commit a conversion. */
-  public static boolean hasPlan(Path dataDirectory) {
-    return Files.exists(dataDirectory.resolve(PLAN_FILE));
+  PagedFormat readPagedFormat() {
+    return PagedFormat.readBundle(bundle);
   }
 
   boolean isCommitted() {
@@ -77,9 +72,9 @@ public final class GatewayFiles implements AutoCloseable {
       return new GatewayReport(
           config.name(), inputs, Map.of(), Json.readFile(planFile, ConversionPlan.class));
     }
-    if (isCommitted() || config.shardSettings().engine() != Engine.PAGED) {
+    if (isCommitted() || !config.needsConversion()) {
       throw new ConfigException(
-          "gateway %s uses the oblivious engine already, and has nothing to convert"
+          "gateway %s has the current format already, and has nothing to convert"
               .formatted(config.name()));
     }
     var summaries = new TreeMap<Integer, StoredLog.Summary>();
@@ -148,15 +143,37 @@ public final class GatewayFiles implements AutoCloseable {
     }
     FileEraser.eraseRecursively(seededDirectory);
     listener.onCommitStep(config.name(), CommitStep.UPDATE_BUNDLE);
-    Path configFile = bundle.resolve(GatewayConfig.FILE_NAME);
-    ObjectNode content = Json.readFile(configFile, ObjectNode.class);
-    content
-        .withObjectProperty("shard_settings")
-        .put("engine", Engine.OBLIVIOUS.toString())
-        .put("pad_format", plan.padFormat().toString())
-        .put("dummy_ratio", plan.dummyRatio());
-    Json.writeFileDurably(configFile, content);
+    writeConvertedConfig(config.shardSettings().withPads(plan.padFormat(), plan.dummyRatio()));
     listener.onCommitStep(config.name(), CommitStep.DONE);
+  }
+
+  private void writeConvertedConfig(ShardSettings settings) throws IOException {
+    Path file = bundle.resolve(GatewayConfig.FILE_NAME);
+    ObjectNode content = Json.readFile(file, ObjectNode.class);
+    content.put("format_version", GatewayConfig.FORMAT_VERSION);
+    // Early versions hold a default in this key.
+    content.put("cache_mib", config.cacheMib());
+    content.set("shard_settings", Json.MAPPER.valueToTree(settings));
+    Json.writeFileDurably(file, content);
+  }
+
+  /** Prepares a gateway without paged state for the recovery of a converted cluster. */
+  public void adoptFormat(ShardSettings settings) throws IOException {
+    if (hasRaftState() && !isCommitted()) {
+      throw new ConfigException(
+          "the cluster is converted, but %s has the state of an earlier release; move that old copy aside, and repeat the command"
+              .formatted(directory.getPath()));
+    }
+    if (!isCommitted()) {
+      // A refused conversion may have begun an attempt here.
+      discardAttempt();
+    }
+    directory.commitFormatDurably(settings.padFormat());
+    writeConvertedConfig(settings);
+  }
+
+  public boolean hasRaftState() {
+    return !GroupSeeder.listGroupsFrom(ConsensusConfig.getDirectory(config), 0).isEmpty();
   }
 
   private void seedGroup(ConversionPlan.ShardPlan plan, ConversionListener listener)

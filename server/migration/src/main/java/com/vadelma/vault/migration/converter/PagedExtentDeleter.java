@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * <p>It needs two proofs. The directory is activated, which a conversion does after its comparison
  * and which the new backup holds. And the leader serves, so a majority of the group has committed
  * the format, and no paged leader can be elected. An empty directory, as after a wrong edit of the
- * setting {@code engine}, is not activated. An activated child of a later split has no such extent.
+ * * bundle, is not activated. An activated child of a later split has no such extent.
  */
 public final class PagedExtentDeleter {
   private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -16,6 +16,7 @@ import com.vadelma.vault.engine.backup.BackedUpState;
 import com.vadelma.vault.engine.backup.ShardRecovery;
 import com.vadelma.vault.engine.core.ShardCreation;
 import com.vadelma.vault.migration.converter.ConversionListener.ShardStep;
+import com.vadelma.vault.migration.reader.PagedFormat;
 import com.vadelma.vault.migration.reader.PagedShard;
 import com.vadelma.vault.migration.reader.ReaderEnvironment;
 import com.vadelma.vault.migration.reader.RecordReader;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one paged shard's records and a backup in the oblivious format, beside the old extents,
+ * Writes one paged shard's records and a backup in the current format, beside the old extents,
  * which it only reads. Blocks.
  *
  * <p>An attempt skips the names of earlier ones, as a recovery does. So its leader deletes their
@@ -50,6 +51,7 @@ final class ShardConverter {
 
   ShardConverter(
       ConversionCluster cluster,
+      PagedFormat format,
       ConversionOptions options,
       ConversionListener listener,
       int shard) {
@@ -59,11 +61,7 @@ final class ShardConverter {
     this.shard = shard;
     readerEnvironment =
         new ReaderEnvironment(
-            shard,
-            cluster.settings(),
-            cluster.keyring(),
-            cluster.membership(),
-            cluster.transport());
+            shard, format, cluster.keyring(), cluster.membership(), cluster.transport());
   }
 
   /** Returns the state from which the shard's group starts. */
@@ -74,8 +72,7 @@ final class ShardConverter {
     PagedShard paged = PagedShard.readShard(readerEnvironment, log, hasLogMajority);
     checkSource(paged);
     reportStep(ShardStep.CREATE_ARRAYS, paged);
-    ShardSettings settings =
-        cluster.settings().withObliviousEngine(options.padFormat(), options.dummyRatio());
+    ShardSettings settings = cluster.settings().withPads(options.padFormat(), options.dummyRatio());
     Checkpoint checkpoint = createInitialState(paged, settings, earlierAttempt);
     try (var engine = cluster.engineFactory().openEngine(shard, settings)) {
       try (var target = new OfflineShard(engine.environment(), checkpoint)) {
@@ -112,7 +109,7 @@ final class ShardConverter {
             .restoreDirectory();
     if (backup.lastTerm() > OfflineShard.TERM || cluster.getTombstones().isConversionCommitted()) {
       throw new IOException(
-          "shard %d is converted already, so these bundles are outdated; use a gateway.json with engine = oblivious"
+          "shard %d is converted already, so these bundles are outdated; run 'vadelma upgrade finish' and use the new bundles, or without the gateways' disks run 'vadelma recover'"
               .formatted(shard));
     }
     return backup;
@@ -230,7 +227,7 @@ final class ShardConverter {
     }
     if (lostCount > options.maxUnreadableCount()) {
       throw new IOException(
-          "shard %d has %d unreadable records, whose remaining shares the conversion would delete. Have the provider restore its disks, or store or delete those records with the earlier release. To keep them unreadable for good, repeat with --accept-unreadable %2$d"
+          "shard %d has %d unreadable records, whose remaining shares the conversion would delete. Have the provider restore its disks, or store or delete those records with the earlier release. To keep them unreadable for good, give 'vadelma upgrade convert' or 'cluster start' the option --accept-unreadable %2$d"
               .formatted(shard, lostCount));
     }
     if (!placeholders.isEmpty()) {

@@ -5,7 +5,6 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.migration.reader.BackupFormat.Page;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.protocol.ShareCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;

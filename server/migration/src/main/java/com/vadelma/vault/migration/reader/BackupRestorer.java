@@ -3,19 +3,17 @@ package com.vadelma.vault.migration.reader;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Redundancy;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.PageCodec;
-import com.vadelma.vault.directory.Command;
-import com.vadelma.vault.directory.Directory;
-import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.directory.LogEntry;
-import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.migration.directory.Command;
+import com.vadelma.vault.migration.directory.Directory;
+import com.vadelma.vault.migration.directory.Extent;
+import com.vadelma.vault.migration.directory.LogEntry;
+import com.vadelma.vault.migration.directory.LogEntryCodec;
 import com.vadelma.vault.migration.reader.BackupName.Kind;
 import com.vadelma.vault.migration.reader.BackupReader.Batch;
 import com.vadelma.vault.migration.reader.BackupReader.Contents;
-import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -116,10 +114,10 @@ final class BackupRestorer {
   private EntryId lastEntry = new EntryId(0, 0);
 
   private BackupRestorer(
-      int shard, ShardSettings settings, Keyring keyring, StorageTransport transport) {
+      int shard, PagedFormat pagedFormat, Keyring keyring, StorageTransport transport) {
     this.shard = shard;
-    pageBytes = settings.pageBytes();
-    code = ShareCode.of(settings.dataPieces());
+    pageBytes = pagedFormat.pageBytes();
+    code = ShareCode.of(pagedFormat.dataPieces());
     this.keyring = keyring;
     keys = new PagedKeys(shard, keyring);
     source = new BackupSource(shard, keyring, keys, transport);
@@ -129,18 +127,18 @@ final class BackupRestorer {
   /** Returns the latest state of {@code shard} that the providers' backups give. */
   static RestoredBackup restoreShard(
       int shard,
-      ShardSettings settings,
+      PagedFormat pagedFormat,
       Keyring keyring,
       Membership membership,
       StorageTransport transport)
       throws IOException {
-    var restorer = new BackupRestorer(shard, settings, keyring, transport);
+    var restorer = new BackupRestorer(shard, pagedFormat, keyring, transport);
     restorer.listExtents(membership);
     restorer.loadFullBackup(restorer.extents.descendingSet());
     restorer.replayLog();
     restorer =
         restorer.selectHistory(
-            () -> new BackupRestorer(shard, settings, keyring, transport), membership);
+            () -> new BackupRestorer(shard, pagedFormat, keyring, transport), membership);
     restorer.reportUnlistedNodes();
     restorer.reportUnknownKeys();
     restorer.checkNodeIds(membership);

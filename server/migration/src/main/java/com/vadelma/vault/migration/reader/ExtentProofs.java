@@ -4,8 +4,8 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
-import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.migration.directory.Extent;
+import com.vadelma.vault.migration.directory.PageTable;
 import com.vadelma.vault.protocol.Response;
 import java.util.Collection;
 

@@ -2,10 +2,10 @@ package com.vadelma.vault.migration.reader;
 
 import com.vadelma.vault.consensus.ratis.StoredLog;
 import com.vadelma.vault.crypto.PageCodec;
-import com.vadelma.vault.directory.Directory;
-import com.vadelma.vault.directory.LogEntry;
-import com.vadelma.vault.directory.LogEntryCodec;
-import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.migration.directory.Directory;
+import com.vadelma.vault.migration.directory.LogEntry;
+import com.vadelma.vault.migration.directory.LogEntryCodec;
+import com.vadelma.vault.migration.directory.PageTable;
 import com.vadelma.vault.migration.reader.BackupRestorer.EntryId;
 import com.vadelma.vault.migration.reader.BackupRestorer.RestoredBackup;
 import java.io.DataInputStream;

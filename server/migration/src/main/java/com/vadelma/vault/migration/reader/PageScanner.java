@@ -5,9 +5,9 @@ import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.crypto.XorShares;
-import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.directory.PageTable;
-import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.migration.directory.Extent;
+import com.vadelma.vault.migration.directory.PageTable;
+import com.vadelma.vault.migration.directory.Slots;
 import com.vadelma.vault.migration.reader.ShareFetcher.FetchedShare;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -63,7 +63,7 @@ final class PageScanner {
   /** Throws if a live page is unreadable while some of its nodes are silent. */
   void scanPages(Visitor visitor) throws IOException, InterruptedException {
     // Equal windows keep the last one from being small enough to show which shares form a page.
-    int windowCount = Math.ceilDiv(slots.size(), WINDOW_BYTES / environment.settings().pageBytes());
+    int windowCount = Math.ceilDiv(slots.size(), WINDOW_BYTES / environment.format().pageBytes());
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     try {
       List<Future<List<FetchedShare>>> nextWindow = startFetch(executor, 0, windowCount);
@@ -128,7 +128,7 @@ final class PageScanner {
     if (shares.size() < Membership.PROVIDER_COUNT) {
       return null;
     }
-    int sealedBytes = environment.settings().pageBytes() - ShareAuthenticator.MAC_BYTES;
+    int sealedBytes = environment.format().pageBytes() - ShareAuthenticator.MAC_BYTES;
     byte[] sealed =
         XorShares.combineShares(
             shares.get(0), shares.get(1), shares.get(2), shares.get(3), sealedBytes);

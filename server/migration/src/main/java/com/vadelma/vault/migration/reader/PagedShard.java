@@ -1,14 +1,14 @@
 package com.vadelma.vault.migration.reader;
 
 import com.vadelma.vault.consensus.ratis.StoredLog;
-import com.vadelma.vault.directory.Directory;
-import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Ownership;
-import com.vadelma.vault.directory.RecordLocation;
-import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.TableSlice;
 import com.vadelma.vault.directory.records.SavedResult;
+import com.vadelma.vault.migration.directory.Directory;
+import com.vadelma.vault.migration.directory.Extent;
+import com.vadelma.vault.migration.directory.RecordLocation;
+import com.vadelma.vault.migration.directory.RecordTable;
 import com.vadelma.vault.migration.reader.BackupRestorer.RestoredBackup;
 import com.vadelma.vault.shard.api.Shard;
 import java.io.IOException;
@@ -56,13 +56,13 @@ public final class PagedShard {
     RestoredBackup backup =
         BackupRestorer.restoreShard(
             environment.shard(),
-            environment.settings(),
+            environment.format(),
             environment.keyring(),
             environment.membership(),
             environment.transport());
     long logTerm = log == null ? 0 : log.getSummary().lastTerm();
     if (log != null) {
-      var replayer = new LogReplayer(backup, environment.settings().pageBytes());
+      var replayer = new LogReplayer(backup, environment.format().pageBytes());
       log.replayLog(replayer);
       if (!replayer.isBackupNewer()) {
         return new PagedShard(replayer.getDirectory(), backup, logTerm, hasLogMajority)

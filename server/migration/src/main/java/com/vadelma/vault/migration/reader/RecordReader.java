@@ -3,9 +3,9 @@ package com.vadelma.vault.migration.reader;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
-import com.vadelma.vault.directory.RecordLocation;
-import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.migration.directory.RecordLocation;
+import com.vadelma.vault.migration.directory.RecordTable;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -66,7 +66,7 @@ public final class RecordReader {
     records = shard.getDirectory().getRecords();
     scanner = new PageScanner(environment, shard.getDirectory().getPages());
     locator = new RecordLocator(environment.keyring());
-    pageBytes = environment.settings().pageBytes();
+    pageBytes = environment.format().pageBytes();
     this.maxBufferBytes = maxBufferBytes;
   }
 

@@ -1,13 +1,12 @@
 package com.vadelma.vault.migration.reader;
 
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.directory.ExtentFormat;
-import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.migration.directory.Extent;
+import com.vadelma.vault.migration.directory.ExtentFormat;
+import com.vadelma.vault.migration.directory.PageTable;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.protocol.ShareCode;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,10 +64,10 @@ final class ShareFetcher {
     this.environment = environment;
     this.pages = pages;
     this.provider = provider;
-    pageBytes = environment.settings().pageBytes();
+    pageBytes = environment.format().pageBytes();
     keys = new PagedKeys(environment.shard(), environment.keyring());
     stripes = new StripeTable(keys, provider);
-    firstFormatCode = ShareCode.of(environment.settings().dataPieces());
+    firstFormatCode = ShareCode.of(environment.format().dataPieces());
     environment.membership().nodes().forEach(node -> nodesById.put(node.id(), node));
   }
 

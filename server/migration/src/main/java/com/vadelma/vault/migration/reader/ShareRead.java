@@ -2,10 +2,8 @@ package com.vadelma.vault.migration.reader;
 
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.ShareAuthenticator;
-import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.migration.directory.Extent;
 import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.protocol.ShareCode;
-import com.vadelma.vault.protocol.StripeCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

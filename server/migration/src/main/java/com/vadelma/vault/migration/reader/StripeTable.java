@@ -1,12 +1,10 @@
 package com.vadelma.vault.migration.reader;
 
 import com.vadelma.vault.crypto.ItemId;
-import com.vadelma.vault.directory.Command;
-import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.migration.directory.Command;
+import com.vadelma.vault.migration.directory.Extent;
+import com.vadelma.vault.migration.directory.Slots;
 import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.protocol.StripeCode;
-import com.vadelma.vault.protocol.StripedBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collections;

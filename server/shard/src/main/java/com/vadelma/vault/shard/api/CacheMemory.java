@@ -3,9 +3,9 @@ package com.vadelma.vault.shard.api;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Divides a gateway's memory for caches and shuffle pools among its leaders. Thread-safe.
+ * Divides a gateway's memory for caches among its leaders. Thread-safe.
  *
- * <p>A pool that lacks memory shortens its delays, so the memory follows the size of each shard,
+ * <p>A smaller cache shortens the eviction period, so the memory follows the size of each shard,
  * within a minimum and a maximum that the leaders share equally.
  */
 public final class CacheMemory {
@@ -34,7 +34,7 @@ public final class CacheMemory {
     return new CacheMemory(minBytes, Math.max(minBytes, heapBytes / HEAP_DIVISOR));
   }
 
-  /** Returns the memory with which a shard of {@code liveBytes} meets the limits on leakage. */
+  /** Returns the memory that a shard of {@code liveBytes} gets by default. */
   static long computeNeededBytes(long liveBytes) {
     return (long) (LIVE_BYTES_FRACTION * liveBytes);
   }
@@ -47,7 +47,7 @@ public final class CacheMemory {
     leaderCount.decrementAndGet();
   }
 
-  /** Returns the bytes that the cache and the pool of a shard of {@code liveBytes} may hold. */
+  /** Returns the bytes that the cache of a shard of {@code liveBytes} may hold. */
   public long getFairShareBytes(long liveBytes) {
     int count = Math.max(1, leaderCount.get());
     return Math.clamp(computeNeededBytes(liveBytes), minBytes / count, maxBytes / count);

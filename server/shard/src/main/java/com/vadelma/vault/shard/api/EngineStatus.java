@@ -3,7 +3,7 @@ package com.vadelma.vault.shard.api;
 import java.util.List;
 
 /**
- * What only a leader of the oblivious engine reports. Providers must not learn it.
+ * What a leader reports once its shard has arrays. Providers must not learn it.
  *
  * @param blockCount the blocks of all records and uploads
  * @param pinnedBlocks those that must stay in the cache, the dirty ones included

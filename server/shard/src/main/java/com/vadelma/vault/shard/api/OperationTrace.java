@@ -9,7 +9,7 @@ public final class OperationTrace {
     THREAD,
     /** Its first log batch or read round, and a leader that is starting. */
     ROUND,
-    /** The puts or gets of all its pages, and for a write the reply of every provider. */
+    /** The puts or gets of all its blocks, and for a write the reply of every provider. */
     PROVIDERS,
     /** A log entry, and for a fetch the reply of every provider. */
     COMMIT,

@@ -14,7 +14,7 @@ public sealed interface Outcome {
   }
 
   /**
-   * The answer to a fetch with {@code metadataOnly}, which reads no page.
+   * The answer to a fetch with {@code metadataOnly}, which reads no block.
    *
    * @param mediaType null if it is unknown, because the record is not cached
    */
@@ -73,7 +73,7 @@ public sealed interface Outcome {
     OVERLOADED,
     /** A provider is out of space. */
     DISK_FULL,
-    /** A page of the record is missing or corrupt at every replica of a provider. */
+    /** A block of the record is missing or corrupt at every replica of a provider. */
     PAGE_UNREADABLE,
     /** The providers hold data that the directory does not know; it must be recovered. */
     RECOVERY_REQUIRED,

@@ -1,8 +1,8 @@
 package com.vadelma.vault.shard.api;
 
 import com.vadelma.vault.consensus.LogStateMachine;
-import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.records.RecordTable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,10 +40,7 @@ public interface Shard extends LogStateMachine {
    * Gives up the slots that providers have lost, and returns their count. A failure changed
    * nothing.
    */
-  default CompletableFuture<Long> abandonMissingSlots() {
-    return CompletableFuture.failedFuture(
-        new UnsupportedOperationException("only the oblivious engine has slots"));
-  }
+  CompletableFuture<Long> abandonMissingSlots();
 
   CompletableFuture<SplitStatus> getSplitStatus();
 

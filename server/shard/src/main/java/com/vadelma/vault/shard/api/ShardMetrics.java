@@ -9,24 +9,13 @@ public interface ShardMetrics {
   /** What is counted. */
   enum Counter {
     CACHE_HITS,
-    POOL_HITS,
     CACHE_MISSES,
     DATA_ROUNDS,
-    /** Failed log batches and flushes. The metric keeps its released name. */
+    /** Failed log batches. The metric keeps its released name. */
     FAILED_ROUNDS,
     LOG_BATCHES,
     LOG_PAGES,
-    FLUSHES,
-    RESENT_PAGES,
-    STALLED_EXTENTS,
     LOG_ENTRIES,
-    PAGES_WRITTEN,
-    PAGES_READ,
-    COVER_READS,
-    SWEEP_READS,
-    ADOPTED_PAGES,
-    INCOMPLETE_POOL_COPIES,
-    ENTRY_BYTES_WRITTEN,
     HEDGES,
     EXTENTS_DELETED,
     EXTENTS_REPAIRED,

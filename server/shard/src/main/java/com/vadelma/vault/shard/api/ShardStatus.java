@@ -1,21 +1,17 @@
 package com.vadelma.vault.shard.api;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot of one shard replica.
  *
- * @param quarantinedPages includes one page for each placeholder, whose pages the parent keeps
- * @param oldestKeyGeneration the oldest key generation that stored pages need
- * @param extentRange null from a gateway of release 0.2.0, and from a leader that may hold copies
- *     of moved records, whose deletion at a child it does not see
+ * @param quarantinedPages the unreadable blocks, and one for each record without a body
+ * @param oldestKeyGeneration the oldest key generation that stored data needs
+ * @param extentRange null from a leader that may hold copies of moved records, whose deletion at a
+ *     child it does not see
  * @param leader null on a follower
  */
 public record ShardStatus(
@@ -30,14 +26,13 @@ public record ShardStatus(
     @Nullable LeaderStatus leader) {
 
   /**
-   * Counts of the shard's extents by format, and the age of the oldest.
+   * The count of the shard's striped extents, and the age of the oldest.
    *
-   * @param old those in the format of an earlier release, which the sweep has yet to convert
    * @param striped those with stripes at one or more providers
    * @param oldestAgeSeconds by the directory's clock, which runs while the shard has a leader
    */
-  public record ExtentCounts(long old, long striped, long oldestAgeSeconds) {
-    public static final ExtentCounts NONE = new ExtentCounts(0, 0, 0);
+  public record ExtentCounts(long striped, long oldestAgeSeconds) {
+    public static final ExtentCounts NONE = new ExtentCounts(0, 0);
   }
 
   /**
@@ -46,34 +41,25 @@ public record ShardStatus(
    * @param oldestNumber every extent with a lower number is released
    * @param nextNumber all data that is dead lies in extents with lower numbers
    */
-  public record ExtentRange(long oldestNumber, long nextNumber) {
-    public static ExtentRange of(PageTable pages) {
-      Extent oldest = pages.findExtentFrom(0);
-      long nextNumber = pages.getNextExtentNumber();
-      return new ExtentRange(oldest == null ? nextNumber : oldest.getNumber(), nextNumber);
-    }
-  }
+  public record ExtentRange(long oldestNumber, long nextNumber) {}
 
   /**
    * What only the leader knows.
    *
    * @param refusalCause why operations are refused now, or null while all are served
    * @param unreachableProviders the providers of which no node replies
-   * @param padPoolSize the unused pads of the provider that has fewest
-   * @param sweepBacklogPages the pages beyond the space factor
+   * @param padPoolSize the log cells whose pads are written
    * @param repairBacklogExtents the data extents that lack a copy
    * @param backupBacklogExtents the extents of the directory backup that lack a copy
    * @param minSpareRatio the spare bytes per used byte that each provider needs for stores to be
-   *     admitted; null from release 0.3.0
-   * @param backupPosition that of the last applied log entry; null from release 0.3.0
-   * @param engine null from the paged engine, and from a leader that is starting
+   *     admitted
+   * @param backupPosition that of the last applied log entry
+   * @param engine null from a leader that is starting
    */
   public record LeaderStatus(
       @Nullable RefusalCause refusalCause,
       List<Integer> unreachableProviders,
       int padPoolSize,
-      @JsonProperty("relocation_pool_size") int shufflePoolSize,
-      long sweepBacklogPages,
       int repairBacklogExtents,
       int backupBacklogExtents,
       List<NodeStatus> nodes,
@@ -81,10 +67,6 @@ public record ShardStatus(
       @Nullable Double minSpareRatio,
       @Nullable Long backupPosition,
       @Nullable EngineStatus engine) {
-    /** A gateway of release 0.2.0 reports no {@code writeFaults}. */
-    public LeaderStatus {
-      writeFaults = Objects.requireNonNullElse(writeFaults, WriteFaults.NONE);
-    }
 
     /** Returns whether fetches are served. A shard whose disks are full refuses only stores. */
     public boolean servesFetches() {
@@ -98,9 +80,9 @@ public record ShardStatus(
    * @param providers those that make the shard refuse stores and deletes
    * @param nodes the names of the nodes that reject or lose puts
    * @param backupBlocked whether stores and deletes are refused because the directory backup needs
-   *     a full backup, and those fail; absent from release 0.3.0
-   * @param roundsStalled whether the oblivious engine's rounds wait without progress, so that only
-   *     cached records are served
+   *     a full backup, and those fail
+   * @param roundsStalled whether rounds wait without progress, so that only cached records are
+   *     served
    */
   public record WriteFaults(
       List<Integer> providers, List<String> nodes, boolean backupBlocked, boolean roundsStalled) {

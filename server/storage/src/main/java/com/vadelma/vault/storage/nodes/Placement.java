@@ -4,7 +4,6 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
-import com.vadelma.vault.common.ShardSettings.Engine;
 import com.vadelma.vault.directory.extents.Layout;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +52,7 @@ public final class Placement {
 
   /** Returns the data columns of new arrays. */
   public static int computeWidth(List<StorageMember> activeNodes) {
-    return Redundancy.forStripes(activeNodes, Engine.OBLIVIOUS).width();
+    return Redundancy.forStripes(activeNodes).width();
   }
 
   boolean isOutdated() {

@@ -33,12 +33,7 @@ final class ObliviousCluster extends ShardCluster<ObliviousGateway> {
   /** Scrubs slowly, since that would take most of the CPU time of an idle shard. */
   private static final StorageSettings STORAGE_SETTINGS =
       new StorageSettings(
-          SEGMENT_BYTES,
-          Long.MAX_VALUE,
-          2 * SEGMENT_BYTES,
-          Duration.ofSeconds(2),
-          64 << 10,
-          8 << 20);
+          SEGMENT_BYTES, Long.MAX_VALUE, 2 * SEGMENT_BYTES, Duration.ofSeconds(2), 64 << 10);
 
   final EngineDecorator decorator;
   final ExtentChecker extents;

@@ -60,16 +60,8 @@ final class ObliviousScenarios {
       int roundDelayMicros,
       long erasureDeadlineSeconds,
       long nodeReplacementSeconds) {
-    ShardSettings defaults = ShardSettings.DEFAULT;
-    return new ShardSettings(
-            defaults.pageBytes(),
-            defaults.spaceFactor(),
-            roundDelayMicros,
-            erasureDeadlineSeconds,
-            nodeReplacementSeconds,
-            defaults.minPadPoolSize(),
-            defaults.minShufflePoolSize())
-        .withObliviousEngine(padFormat);
+    return new ShardSettings(roundDelayMicros, erasureDeadlineSeconds, nodeReplacementSeconds)
+        .withPads(padFormat);
   }
 
   /** Returns a body's length. It is often next to a block's end, or to the limit for uploads. */

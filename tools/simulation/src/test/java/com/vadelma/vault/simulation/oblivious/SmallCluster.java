@@ -50,7 +50,7 @@ final class SmallCluster {
 
   static StorageSettings createSettings(int segmentBytes, long capacityBytes) {
     return new StorageSettings(
-        segmentBytes, capacityBytes, 2L * segmentBytes, Duration.ofMinutes(10), 1 << 16, 8 << 20);
+        segmentBytes, capacityBytes, 2L * segmentBytes, Duration.ofMinutes(10), 1 << 16);
   }
 
   void checkHistory() {

@@ -4,7 +4,6 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.gateway.GatewayMain;
 import com.vadelma.vault.gateway.Instrumentation;
-import com.vadelma.vault.shard.api.ShardObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,8 +26,6 @@ public final class CheckpointingGatewayMain {
     GatewayMain.runGateway(
         GatewayConfig.load(Path.of(arguments[0])),
         new Instrumentation(
-            ShardObserver.NONE,
-            UnaryOperator.identity(),
             UnaryOperator.identity(),
             config ->
                 new ConsensusConfig(

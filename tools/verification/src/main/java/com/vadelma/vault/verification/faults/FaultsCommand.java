@@ -2,7 +2,6 @@ package com.vadelma.vault.verification.faults;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DurableFiles;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.verification.faults.RecordedRun.LoadSettings;
@@ -109,9 +108,6 @@ public final class FaultsCommand implements Callable<Integer> {
           "the scenario clock-jumps needs libfaketime, which is not installed; install it"
               + " (apt-get install libfaketime), or give a --scenario list without clock-jumps");
     }
-    if (overrides.getEngine() == ShardSettings.Engine.PAGED) {
-      removeObliviousScenarios();
-    }
     long runSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(1_000_000_000);
     Path directory =
         Files.createTempDirectory(
@@ -120,9 +116,8 @@ public final class FaultsCommand implements Callable<Integer> {
     var recorder = new HistoryRecorder(runSeed, System::nanoTime);
     try {
       if (clusterFile == null) {
-        int pageBytes = FaultyCluster.SETTINGS.pageBytes();
         new FaultSuite(
-                new LoadSettings(runSeed, recordCount, clientCount, pageBytes),
+                new LoadSettings(runSeed, recordCount, clientCount, LoadSettings.SMALL_UNIT_BYTES),
                 recorder,
                 System.out)
             .runScenarios(
@@ -131,9 +126,10 @@ public final class FaultsCommand implements Callable<Integer> {
                 usesPostgresql,
                 scenarios);
       } else {
-        int pageBytes = ShardSettings.DEFAULT.pageBytes();
         recordLoad(
-            clusterFile, new LoadSettings(runSeed, recordCount, clientCount, pageBytes), recorder);
+            clusterFile,
+            new LoadSettings(runSeed, recordCount, clientCount, LoadSettings.LARGE_UNIT_BYTES),
+            recorder);
       }
     } catch (CheckFailedException | IOException e) {
       Path historyFile = directory.resolve("history.json");
@@ -146,17 +142,6 @@ public final class FaultsCommand implements Callable<Integer> {
     DurableFiles.deleteRecursively(directory);
     System.out.println("PASSED " + HistoryChecker.countStatuses(recorder.getHistory()));
     return 0;
-  }
-
-  private void removeObliviousScenarios() {
-    if (scenarios.equals(List.of(Scenario.values()))) {
-      scenarios = scenarios.stream().filter(scenario -> !scenario.needsObliviousEngine()).toList();
-    }
-    for (Scenario scenario : scenarios) {
-      if (scenario.needsObliviousEngine()) {
-        throw new ConfigException("the scenario " + scenario + " needs --set engine=oblivious");
-      }
-    }
   }
 
   private void recordLoad(Path file, LoadSettings settings, HistoryRecorder recorder)

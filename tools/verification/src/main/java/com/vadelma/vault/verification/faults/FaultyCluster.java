@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** A local cluster of real processes and the faults that can be injected into it. One thread. */
 final class FaultyCluster implements AutoCloseable {
   /** Small pages and pools, so that pages are rebuilt, relocated and freed within seconds. */
-  static final ShardSettings SETTINGS = new ShardSettings(1024, 2, 10_000, 86_400, 60, 64, 16);
+  static final ShardSettings SETTINGS = new ShardSettings(10_000, 86_400, 60);
 
   private static final int SHARD_COUNT = 3;
   private static final int POSTGRESQL_PROVIDER = 3;

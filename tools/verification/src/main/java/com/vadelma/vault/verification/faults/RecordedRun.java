@@ -41,7 +41,12 @@ public final class RecordedRun implements AutoCloseable {
   private final List<String> recordIds;
 
   /** The size of the load. */
-  public record LoadSettings(long seed, int recordCount, int clientCount, int pageBytes) {}
+  public record LoadSettings(long seed, int recordCount, int clientCount, int unitBytes) {
+    /** The size around which the bodies of the suite's own clusters are drawn. */
+    public static final int SMALL_UNIT_BYTES = 1024;
+
+    public static final int LARGE_UNIT_BYTES = 3072;
+  }
 
   public RecordedRun(Path clusterFile, LoadSettings settings, HistoryRecorder recorder)
       throws IOException {
@@ -55,7 +60,7 @@ public final class RecordedRun implements AutoCloseable {
                 .setRouteCacheSize(0)
                 .setAttemptTimeout(Duration.ofSeconds(4)));
     String idPrefix = "verify-faults/" + UUID.randomUUID().toString().substring(0, 8) + "/";
-    workload = new Workload(settings.seed(), idPrefix, recordCount, settings.pageBytes());
+    workload = new Workload(settings.seed(), idPrefix, recordCount, settings.unitBytes());
     recordIds = workload.getRecordIds();
     load =
         new LoadGenerator(new RecordingClient(client, recorder), workload, settings.clientCount());

@@ -1,7 +1,6 @@
 package com.vadelma.vault.verification.faults;
 
 import java.io.IOException;
-import java.util.EnumSet;
 import java.util.Locale;
 
 /** The scenarios of the fault suite, in the order in which they run. */
@@ -58,11 +57,6 @@ public enum Scenario {
   Scenario(Layout layout, Script script) {
     this.layout = layout;
     this.script = script;
-  }
-
-  /** Returns whether it needs the comparison of gateways, which the paged engine lacks. */
-  boolean needsObliviousEngine() {
-    return EnumSet.range(SLOW_GATEWAY_DISK, DROPPED_LARGE_PUTS).contains(this);
   }
 
   Layout getLayout() {

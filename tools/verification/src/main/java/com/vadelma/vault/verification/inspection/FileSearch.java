@@ -4,12 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +14,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -52,26 +48,6 @@ public final class FileSearch {
     }
     return matchesAnyChunk(
         file, chunk -> patterns.stream().anyMatch(new String(chunk, ISO_8859_1)::contains));
-  }
-
-  /** Returns the rank of each label's first occurrence in the files below {@code directories}. */
-  public static Long2IntMap rankLabels(List<Path> directories, LongPredicate isLabel) {
-    var ranks = new Long2IntOpenHashMap();
-    for (Path file : directories.stream().flatMap(root -> listFiles(root).stream()).toList()) {
-      matchesAnyChunk(
-          file,
-          chunk -> {
-            ByteBuffer buffer = ByteBuffer.wrap(chunk);
-            for (int offset = 0; offset + Long.BYTES <= chunk.length; offset++) {
-              long value = buffer.getLong(offset);
-              if (value != 0 && isLabel.test(value)) {
-                ranks.putIfAbsent(value, ranks.size());
-              }
-            }
-            return false;
-          });
-    }
-    return ranks;
   }
 
   private static boolean matchesAnyChunk(Path file, Predicate<byte[]> predicate) {

@@ -1,7 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.common.ConfigException;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import java.util.HashMap;
@@ -45,14 +44,6 @@ public final class ClusterOverrides {
     } catch (IllegalArgumentException e) {
       throw new ConfigException("--set: " + e.getMessage(), e);
     }
-  }
-
-  public ShardSettings.Engine getEngine() {
-    return getSettings().toSettings().engine();
-  }
-
-  LocalClusterOptions createOptions() {
-    return applyTo(new LocalClusterOptions());
   }
 
   /** Changes the options of the one cluster that the calling thread runs at a time. */

@@ -1,6 +1,5 @@
 package com.vadelma.vault.verification.faults;
 
-import com.vadelma.vault.common.ShardSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -17,9 +16,7 @@ class RemainingScenariosTest {
     scenarios.removeAll(FaultSuiteTest.ZONE_SCENARIOS);
     scenarios.removeAll(LongScenariosTest.SCENARIOS);
 
-    if (ShardSettings.DEFAULT.engine() == ShardSettings.Engine.PAGED) {
-      scenarios.removeIf(Scenario::needsObliviousEngine);
-    }
+    scenarios.removeAll(SlowGatewayScenariosTest.SCENARIOS);
     FaultSuiteTest.assertScenariosPass(scenarios);
   }
 }

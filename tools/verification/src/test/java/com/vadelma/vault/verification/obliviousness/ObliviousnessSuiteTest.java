@@ -21,9 +21,7 @@ class ObliviousnessSuiteTest {
     return new CommandLine(new LeakageCommand())
         .setOut(writer)
         .setErr(writer)
-        .execute(
-            Stream.concat(Stream.of("--set", "engine=oblivious"), Stream.of(arguments))
-                .toArray(String[]::new));
+        .execute(Stream.of(arguments).toArray(String[]::new));
   }
 
   /**
@@ -58,8 +56,7 @@ class ObliviousnessSuiteTest {
   @Test
   void undetectedDefectAndTooFewSamplesFailTheSuite(@TempDir Path directory)
       throws InterruptedException {
-    ShardSettings settings =
-        ShardSettings.DEFAULT.withObliviousEngine(ShardSettings.PadFormat.SEED);
+    ShardSettings settings = ShardSettings.DEFAULT.withPads(ShardSettings.PadFormat.SEED);
     var suite = new ObliviousnessSuite(directory, options -> options, new PrintWriter(output));
 
     boolean hasPassed =
@@ -80,12 +77,6 @@ class ObliviousnessSuiteTest {
     assertThat(output.toString())
         .containsPattern("FAIL  Confirming a record.* too few samples")
         .containsPattern("(?s)a control.*FAIL  Pairing");
-  }
-
-  @Test
-  void optionOfThePagedSuiteIsRefused() {
-    assertThat(runCommand("--postgresql")).isNotZero();
-    assertThat(output.toString()).contains("--postgresql applies only to the paged engine");
   }
 
   @Test

@@ -10,6 +10,7 @@ import static com.vadelma.vault.verification.obliviousness.Check.SINGLE_READ;
 import static com.vadelma.vault.verification.obliviousness.Check.UNIFORM_POSITIONS;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.SlotCipher;
 import com.vadelma.vault.directory.extents.StoredArray;
@@ -244,7 +245,7 @@ public final class RequestLogChecks {
             .filter(column -> index < column.size())
             .filter(column -> (column.get(index).roundMask & read.mask()) == read.mask())
             .count();
-    return columns.size() > 1 && readColumnCount > columns.size() - ShardSettings.PARITY_PIECES;
+    return columns.size() > 1 && readColumnCount > columns.size() - Redundancy.PARITY_PIECES;
   }
 
   private void replayRoundGet(LoggedRequest get) {

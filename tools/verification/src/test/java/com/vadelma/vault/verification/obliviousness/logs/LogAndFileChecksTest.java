@@ -52,8 +52,7 @@ class LogAndFileChecksTest {
   private static Verdict getVerdict(
       Check check, List<LoggedRequest> first, List<LoggedRequest> second) {
     List<LoggedRequest> requests = Stream.concat(first.stream(), second.stream()).toList();
-    ShardSettings settings =
-        ShardSettings.DEFAULT.withObliviousEngine(ShardSettings.PadFormat.FULL);
+    ShardSettings settings = ShardSettings.DEFAULT.withPads(ShardSettings.PadFormat.FULL);
     return RequestLogChecks.checkRequests(requests, settings, new AgePhases(0, 1, _ -> 0), false)
         .stream()
         .filter(finding -> finding.check() == check)

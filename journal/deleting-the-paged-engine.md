@@ -1,0 +1,94 @@
+# Deleting the paged engine
+
+**Problem.** Two engines doubled the tests and every seam, and the paged one leaked. Its data must still open, and no promise may lose its test unnoticed.
+
+## Decisions
+
+| Question | Options | Choice, and why |
+| --- | --- | --- |
+| What marks an unconverted cluster | A hidden `engine` key; a listing of the providers at each start; the files' `format_version` | The version: 4 in `gateway.json`, and a `pad_format` in `deployment.json` and `identity.json`. A listing would make a start depend on providers. |
+| Bundles that this release writes before the conversion | The new format; that of 0.4.0 | That of 0.4.0, so that an aborted conversion can return to it. |
+| Settings that no longer apply | Refuse them; drop them; keep and name them | Keep and name them. Dropping would change what the earlier release runs with after an abort. |
+| The nodes' repair requests | Close the connection, as for an unknown type; reject them | Reject them. After an abort, the earlier gateways keep serving on the new nodes, without repair. Nodes now accept only gateways. |
+| The order of an upgrade | Nodes first, under load; gateways stopped first | Stopped first. Rolling restarts of nodes needed that repair. |
+| Gateways of an earlier release beside converted ones | Keep the compatible frames; raise both versions | Raise them. A paged gateway would store a checkpoint that it cannot read, and halt. |
+| `recover` with unconverted bundles | Refuse; convert | Convert from the backup. If the providers show a committed conversion, it updates the bundles and recovers as usual. |
+| Paged data for tests | A writer in test code; archives | Archives. A writer would have to repeat the backup and the Raft log, and would test itself. |
+| The paged directory's encoder | Delete it; keep it | Keep it. Its round trips are the only tests of commands that no archive holds. |
+
+`paged-postgresql.tar.xz` comes from the paged engine of commit 73fb05a6, which was frozen at release 0.4.0. A test of that commit stored the records of
+`InterruptedConversionTest`, copied the gateways' disks, replaced one record and deleted another. The archive has the database's extents as puts, so it fits any PostgreSQL version.
+
+## Size
+
+| | Product lines | Test lines |
+| --- | --- | --- |
+| Release 0.4.0 | 106,200 | |
+| Both engines | 158,800 | 70,800 |
+| Now | 122,000 | 56,800 |
+
+The aim of 106,000 is missed. The new engine, its storage and its directory have 29,500 lines, and the converter 7,900. Zones, workers, identity providers and FHIR import were added meanwhile.
+
+## Wrong guesses
+
+- **That a counter of the paged directory was only a statistic.** Its method also maintained the count that decides whether a log extent is released, so a replay would have diverged. `DirectoryTest` failed.
+- **That a number survives a JSON tree.** `relocation_floor` became `1E+3`, which earlier releases refuse as an integer.
+- **That the gateway's tests were neutral.** They ran with the paged engine's single queue. Two that fill the memory budget must now do so as the requesting credential.
+- **That the new engine had the old one's tail.** Two limits of `TailLatencyTest` failed when it was ported. Packet loss has since been fixed; silent nodes are a known issue in the README.
+
+## Deleted tests
+
+Tests in bold were ported for this change. The others were matched by reading names and cases, and were not run against the old tests' defects.
+[The 28 rules](lessons-on-the-oblivious-engine.md) and [the simulation's scripted tests](simulation-tests-of-both-engines.md) have tables of their own. "Seeds" are those of `ObliviousSimulationTest`.
+
+| Promise | Deleted | Checked now by |
+| --- | --- | --- |
+| An absence version holds only until the record is written | `AbsenceVersionTest` | **`AbsenceVersionTest`** |
+| A write applies at most once, and not after its deadline | `WriteDeadlineTest`, `DelayedWriteTest`, `StoreQueueTest` | The engine's `DelayedWriteTest`, `WriteCommandsTest`, `SplitSimulationTest` |
+| A proposed write is never refused | `InvariantsTest`, `ProviderFaultTest` | `FaultTest`, `BackupTest`, seeds |
+| Bodies and media types are exact | `RecordSplitterTest`, `MediaTypePersistenceTest` | `RecordApiTest`, **`MediaTypePersistenceTest`** |
+| Large records outlast slow providers, and delay no small ones | `LargeTransferTimeoutTest`, `SlowLargeTransferTest`, `LargeRecordTest` | **`SlowLargeTransferTest`**, `IsolationTest` |
+| Slow, lossy and silent nodes stay out of the tail | `TailLatencyTest`, `SlowNodeTest`, `StripeReadTest`, `ReplicaSelectorTest`, `PageReaderTest` | `TailLatencyTest` and `FaultUnderLoadTest`, which have expected failures; `PausedNodesTest`, `SlotReadTest` |
+| Goodput holds under overload | `OverloadedLinkTest` | `IsolationTest.goodputHoldsAtThreeTimesTheSaturatedLoad` |
+| No task of the shard thread grows with the shard | `BoundedWorkTest`, `LeaderContextTest` | **`BoundedWorkTest`**, which allows a square root |
+| A log entry fits the Raft log | `LogEntrySizeTest` | `RecordApiTest.burstOfStoresWithTheLongestConditionsFitsTheRaftLog`, `LongConditionsTest` |
+| The cache keeps to its memory, and holds nothing outdated | `SegmentedLruCacheTest`, `ShardReplicaTest`, `WriteAheadLogBoundsTest` | **`CacheMemoryTest`**, `LeaderChurnTest`, `WarmSuccessorTest` |
+| A store is durable at a quorum of every provider | `PadQuorumTest`, `WriteAheadLogFaultTest`, `StorageNodesTest`, `SingleCopyExtentTest` | `ArrayWriteTest`, `FaultTest`, `ProbeTest`, `RepairTest.addedMachinesTurnCopiesIntoStripes` |
+| Two lost nodes or machines lose nothing | `StripeTest`, `ReplicaSetTest`, `MachineRedundancyTest`, `ReplicaPlacementTest` | The engine's `MachineRedundancyTest`, `RoundTripTest`, `FaultTest`, `PlacementTest` |
+| Repair restores authentic redundancy, and drains end | `RepairProgressTest`, `RepairWithoutDigestsTest`, `RepairDecodingTest`, `StripeRepairTest`, `OperatorChangeTest`, the repairs of `StorageServiceTest`, two cases of the acceptance `RepairTest` | Both `RepairTest`s, `FaultyNodeTest`, `LogRepairTest`, `PlacementTest` |
+| Lost data is refused, never absent or wrong | `UnreachableExtentTest`, `QuarantineMessageTest` | `DamagedSlotTest`, `ProviderLossTest`, `StatusTest` |
+| A bad share is charged to its node | `BadShareCountTest` | `SlotReadTest.badShareIsChargedToItsNode`, `SharesTest` |
+| A lying node stops nothing | `LyingNodeTest`, `InventoryTest` | The simulation's `LyingNodeTest`, the storage's `InventoryTest` |
+| Writes stop, and disk use is bounded, whatever a provider does | `RejectedWritesTest`, `PadReplenishmentTest`, `IdleShardTest`, `SweepConvergenceTest`, `PageRewritesTest` | `ProbeTest`, `JobFaultTest`, `SpaceReturnTest`, `ShrinkingStoreTest`, seeds |
+| Full disks refuse only growth | `DiskSpaceTest` | `DiskSpaceTest`, `FullProviderTest` |
+| Erasure and key rotation end in time | `ErasureTest`, `ErasureDeadlineTest`, `SweepDuringRefillTest`, `IdleRotationTest`, `KeyRetirementTest` | `ArrayErasureTest`, `RefreshTest`, `LeaderChurnTest`, `FaultyNodeTest` |
+| A recovery keeps every delete, and all but a second of stores | `BackupTest`, `BackupTimeTest`, `BackupEvidenceTest`, `BackupTailReleaseTest`, `BackupExtentTest`, `BackupPadPoolTest` | `BackupTest`, `RecoveryTest`, `BackupLogTest`, **`BackupOutageTest`** |
+| The backup is bounded, and full backups end | `BackupGrowthTest`, `FullBackupTest`, `FullBackupPacerTest` | `BackupTest`, `BackupLogTest`, **`BackupOutageTest`** |
+| An old directory serves and deletes nothing | `RollbackDetectorTest`, `BackupEndCheckerTest`, `UndetectedRollbackTest` | `RecoveryTest`, `InventoryTest`; for a conversion, `InterruptedConversionTest` |
+| A new leader loses nothing, and serves soon | `FailoverTest`, `ColdRefillTest`, `WarmSuccessorTest`, `PoolRefillTest`, `PoolCopyTest`, `PoolUpdateTest`, `LeaderWarmUpTest` | `WarmSuccessorTest`, `TakeoverTest`, `FaultTest`, `LeaderWarmUpTest` |
+| A leader that cannot reach a provider hands over | `ProviderMonitorTest`, `ProviderAccessTest`, cases of `FaultyLeaderTest`, `HealthMonitorTest`, `HoldDownsTest` and `SuccessorTest` | `ProviderProberTest`, `SlowGatewayTest`, `GatewayComparisonTest`, **`SlowGatewayScenariosTest`** |
+| A split loses nothing, and keeps serving | `SplitAvailabilityTest`, `SplitSimulationTest`, `ResultHandoverTest`, `SplitCodecTest` | `SplitTest`, `SplitDamageTest`, `SplitSimulationTest`, `SplitCodecTest` |
+| A split shows no record | `SplitLeakageTest`, `SplitWriteLeakageTest` | `SplitVolumeTest` |
+| Providers cannot link accesses | The tests of the package `leakage`, `LogBatchLeakageTest`, `PoolDelayLeakageTest`, `RoundPlannerTest`, `DeferredSharesTest`, `SortedLabelsTest` | `ObliviousnessSuiteTest`, `LogAndFileChecksTest`, `ExistingLogsTest`, `VolumeTest` |
+| Nor can they by causing faults | `InducedLeakageTest`, `ReadRetryLeakageTest`, `WriteRetryLeakageTest` | `ObliviousnessSuiteTest`, `DamageLeakageTest` |
+| A restored memory image repeats no keystream | `MemoryImageTest` | The engine's `MemoryImageTest` |
+| Code that talks to providers names no record, and the reverse | Cases of `LayeringTest` | **`LayeringTest`**, on the new packages |
+| Invariants hold under overlapping faults, and a seed repeats its run | `SimulationTest`, `ReplayTest`, the paged mutations | Seeds, `ControlsTest`, **`ReplayTest`** |
+| Costs stay near the model | `PageCostTest`, `BusyRoundTest`, `DirectoryCostTest`, `RoundDelayTest` | `EngineCostTest`, `CostTest`, `CheckpointTest`, `RoundSizerTest` |
+| Released data opens | `ConvertedFixtureTest` | **`StoredDataTest`**, for all six archives, from the logs and from the backup alone |
+| Gateways of two releases agree | `MixedReleaseSplitTest`, `SplitCommandTest`, cases of six gateway tests | They no longer connect: `IncompatibleGatewayTest`, `EngineSettingsTest`, **`SplitRefusalTest`** |
+| None: structures that are gone | `ShufflePoolTest`, `PoolCreditTest`, `PoolDelaysTest`, `ReadyEntriesTest`, `TimingWheelTest`, `PadQueueTest` | |
+
+### Not replaced
+
+- `PostgresqlLeakageTest` checked the statements that a server receives. `PostgresqlProviderTest` checks only the stored rows.
+- The reader of paged backups is tested on the archives, with silent and forging nodes. It is also tested with one share missing at one provider. Its rules for torn batches, for gaps at all providers and for second histories were tested only in the paged engine's copy of it. `FallbackPadSearchTest` went with that copy.
+- No archive has 8+2 stripes.
+- `BoundedWorkTest` is looser. A method's work may grow 5-fold per 8-fold shard, and the limits on the total and on the longest task are gone, so a scan in short tasks passes.
+- `LayeringTest` no longer keeps the keyring from code that knows records, since that code now encrypts them.
+- No test limits the part of the log that one provider closes, or shows that a refill over a congested link delays no other request.
+- `tools/bench/large-shard` needed small pages, and went with the simulation's `large-shard`, `page-cost` and `directory-cost`.
+- The exact timeouts of large transfers are not pinned.
+- [Disks that another program has filled](bugs/N-foreign-full-disk.md) have no test.
+- That an earlier release refuses a converted cluster is checked by `tools/acceptance/check-upgrade`, which CI does not run.
+  Its mode `convert` ran once from 0.4.0. Every step passed but the last, whose pattern lacked the old gateway's message; those three refusals were then checked separately. The mode `recover` has not run.

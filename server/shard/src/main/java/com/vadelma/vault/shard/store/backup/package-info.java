@@ -1,2 +1,0 @@
-/** Backs up the directory to the providers, and restores it from them. */
-package com.vadelma.vault.shard.store.backup;

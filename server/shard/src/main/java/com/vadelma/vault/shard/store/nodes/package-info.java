@@ -1,2 +1,0 @@
-/** Sends requests to storage nodes, tracks their health and chooses replica sets. */
-package com.vadelma.vault.shard.store.nodes;
