@@ -753,7 +753,7 @@ components:
                 items: {type: string}
                 description: From /readyz, the shards that are not served now, each with its cause.
     Keys:
-      description: The current generation seals new pages. A later one is pending.
+      description: The current generation seals new data. A later one is pending.
       content:
         application/json:
           schema:
