@@ -26,7 +26,7 @@ tell from the put that it delayed, so every design would exceed chance. It now g
 ## Results on the current write path
 
 The shard code is that of 3dbbf75, which schedules rounds without faults as 0.1.0 does. Virtual time, 200,000 records, seed 1, one run each.
-Each cell is **suite / model**. The other loads are in [docs/security.md](../docs/security.md#measured-results).
+Each cell is **suite / model**. The other loads are in [docs/security.md](../docs/concepts/security.md).
 
 | Operations per round | 1 | 5 | 30 | 100 |
 | --- | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 The paged engine is to be deleted, and the data of releases 0.1.0 to 0.4.0 must still open. An online migration would have kept
 22,000 lines of it. The offline one keeps a reader of 2,350 lines, and the old directory's state machine, which replays Raft logs.
-[docs/conversion.md](../docs/conversion.md) has the result.
+[docs/conversion.md](../docs/operations/conversion.md) has the result.
 
 ## Decisions
 

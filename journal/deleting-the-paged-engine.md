@@ -39,7 +39,7 @@ The aim of 106,000 is missed. The new engine, its storage and its directory have
 ## Deleted tests
 
 Tests in bold were ported for this change. The others were matched by reading names and cases, and were not run against the old tests' defects.
-[The 28 rules](lessons-on-the-oblivious-engine.md) and [the simulation's scripted tests](simulation-tests-of-both-engines.md) have tables of their own. "Seeds" are those of `ObliviousSimulationTest`.
+[The 28 rules](lessons-on-the-oblivious-engine.md) and [the simulation's scripted tests](simulation-tests-of-both-engines.md) have tables of their own. "Seeds" are those of `SimulationTest`.
 
 | Promise | Deleted | Checked now by |
 | --- | --- | --- |

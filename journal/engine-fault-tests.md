@@ -1,7 +1,7 @@
 # Fault tests of the oblivious engine on real clusters
 
 **Problem.** The engine had met faults only in virtual time. A reader who wrote none of it compared its code with
-[the guarantees](../docs/guarantees.md), and then checked recorded histories of real processes against them.
+[the guarantees](../docs/concepts/guarantees.md), and then checked recorded histories of real processes against them.
 
 **Result.** No history had a lost write, a wrong or stale answer, a refused write that took effect, or a node that exited by itself.
 [All 34 scenarios pass](#on-sixteen-cores), 31 of them in one run of CI's lists. The sections before that have the first runs, on starved cores and earlier code.

@@ -67,7 +67,7 @@ A provider that keeps withholding and returning slots can still cause one such f
 
 ## Absence versions
 
-They are in one leader's memory, and a split ends them like a change of leader. A store that names one fails its condition, as [the API](../docs/http-api.md) says.
+They are in one leader's memory, and a split ends them like a change of leader. A store that names one fails its condition, as [the API](../docs/reference/http-api.md) says.
 
 ## What was checked
 

@@ -59,7 +59,7 @@ to the sweep. The machine had 32 cores and a load average near 200.
 | Mutation 5, whose patch changed with the sweep | Caught in 40 of 40 seeds |
 
 The histories were checked for Durable, Linearizable, Deleted, Refuses, torn writes, the first six
-request promises of [guarantees.md](../docs/guarantees.md), and the return of service and redundancy.
+request promises of [guarantees.md](../docs/concepts/guarantees.md), and the return of service and redundancy.
 The simulation adds the traffic invariants, recovery and bounded space. A history cannot show the
 other promises; every test and rule that the document names for them exists. The full leakage suite
 and `--postgresql` were not repeated.
@@ -284,7 +284,7 @@ the second with seed 22 and 326,594 calls. Erasure left 0 of 6,387 and 0 of 15,9
 Two more observations:
 
 - When two of three nodes failed at all four providers, 15 to 26 writes got 504; in the two runs examined, all were deletes.
-  No provider could take a hedge. [guarantees.md](../docs/guarantees.md) now states that assumption.
+  No provider could take a hedge. [guarantees.md](../docs/concepts/guarantees.md) now states that assumption.
 - One `keys retire --wait` ended with generation 2 alone, yet printed that generation 1 was still needed. The report includes
   followers, and one had just restarted, so it was probably replaying its log. No record was lost.
 

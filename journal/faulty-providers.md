@@ -85,4 +85,4 @@ left nodes marked as slow, or the pad pool short. Each trial now starts from the
   store and a miss), so the test's exact comparison covers only 0.3 s of rejections.
 - Only a live page pins its extents, so a share that is withheld until the sweep passes shows whether its page is dead.
   Pinning dead pages would keep deleted records past the erasure deadline.
-- The remaining leaks are in [docs/security.md](../docs/security.md#faulty-providers).
+- The remaining leaks are in [docs/security.md](../docs/concepts/security.md#what-volumes-show).

@@ -1,6 +1,6 @@
 # Shards of full size on separate machines
 
-[docs/scaling.md](../docs/scaling.md) has the machines and the final figures. Pairs are the fetch / store p99 in ms. Steal time
+[docs/scaling.md](../docs/concepts/scaling.md) has the machines and the final figures. Pairs are the fetch / store p99 in ms. Steal time
 moved a p99 by 30 ms within minutes, which is more than most changes did, so single runs here establish no gain.
 
 ## One shard at 13,125/s

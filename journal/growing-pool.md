@@ -4,7 +4,7 @@
 
 In release 0.2.0 the pool's delay was a fixed number of pages, so its fraction of a shard fell as the shard grew. An earlier experiment
 confirmed the fetch of a chart 0.93 of the time on 3.75 million records. A provider could also make the pool flush by omitting log extents
-from its listings. [docs/security.md](../docs/security.md#measured-results) has the current results. Figures here are single runs in
+from its listings. [docs/security.md](../docs/concepts/security.md) has the current results. Figures here are single runs in
 virtual time, at 0.1% false positives and with seed 1, unless stated.
 
 ## The delay

@@ -7,7 +7,7 @@ Each queue and each memory limit was first come, first served.
 
 ## Design
 
-Every operation has a `Requester`: a credential and a priority. [The manual](../docs/http-api.md#sharing-among-credentials) has the behaviour.
+Every operation has a `Requester`: a credential and a priority. [The manual](../docs/reference/http-api.md#sharing-among-credentials) has the behaviour.
 
 | Resource | Mechanism | Why |
 | --- | --- | --- |

@@ -19,7 +19,7 @@ and that have no file in [bugs/](bugs) under a known bug's id. "Read" means that
 | A stripe's column is not compared until its digest is known | Read: true until the next listing. Not tried. |
 | `fsync = off` on a PostgreSQL standby | The primary cannot show it, so a gateway cannot check it. |
 | An override that lets two empty members form a second group | Not tried. It needs `--accept-data-loss`. |
-| Settings of 0 for pools and delays | Accepted, and [documented](../docs/security.md) as weakening the mechanisms. |
+| Settings of 0 for pools and delays | Accepted, and [documented](../docs/concepts/security.md) as weakening the mechanisms. |
 
 Leads that concern only availability or memory were not tried: the fetches of many shards on a small heap, a split to 1,024 shards,
 idle connections at a provider node, and staged fragments in a small shard's sweep.

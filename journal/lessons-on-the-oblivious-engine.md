@@ -17,7 +17,7 @@ defect in the last column, compiled in place of the production class, and failed
 | 8. A delete needs two providers' proof | `BackupTest.deleteIsAnsweredOnlyOnceTwoProvidersHoldAMarker`, `RecoveryTest.rollbackOfOneProviderNeverUndoesADeleteUnnoticed` | |
 | 9. So does a release | `BackupTest.newLeaderKeepsAnOrphanWhoseReleaseIsNotBackedUp`, `InventoryTest.orphanIsDeletedOnlyAfterABarrierThatFollowsItsListing`, `InventoryTest.referenceIsCheckedAgainWhenTheRequestIsSent` | |
 | 10. Identities | `DatabaseRegistryTest`, `BundleFaultTest`, `DeploymentTest`, `RecoveryTest.outdatedOrForeignKeyringIsReported` | |
-| 11. Erasure is confirmed | `ErasureTrackerTest`, `ObliviousErasureTest`, `RefreshTest`, `WarmSuccessorTest.followerDropsItsCopyAfterSilenceAndAtACheckpoint` | |
+| 11. Erasure is confirmed | `ErasureTrackerTest`, `ErasureReportTest`, `RefreshTest`, `WarmSuccessorTest.followerDropsItsCopyAfterSilenceAndAtACheckpoint` | |
 | 12. One unreadable slot | **`FaultyNodeTest.unreadableSlotDelaysOnlyItsOwnArrayInADrain…`**, **`ProviderLossTest`** | Abandoning does nothing; jobs correct nothing |
 | 13. Key retirement | `BackupTest.keyIsNeededUntilTheBackupAndTheArraysThatItRestoresHaveANewerOne`, `KeyringReplicationTest`, **`FaultyNodeTest.deleteJustBeforeARotation…`** | The backup's key is not counted |
 | 14. Repair | **`FaultyNodeTest.logBatchThatANodeLacks…`**, **`FaultyNodeTest.repairBesideAForgingNode…`**, `JobFaultTest.outputThatLostItsNodesWhileAnEarlierJobRanIsWrittenAgain` | Counts instead of digests; only the first set of columns is tried |

@@ -3,7 +3,7 @@
 ## Problem
 
 The suite assumed that one round reads, writes and sweeps, and that a put goes whole to three nodes. None of that holds now.
-[docs/security.md](../docs/security.md#measured-results) has the current results. Figures here are single runs in virtual time on 200,000 records,
+[docs/security.md](../docs/concepts/security.md) has the current results. Figures here are single runs in virtual time on 200,000 records,
 seed 1, from builds between 946f465 and 9ed665e. The standard error is about 0.02 for 500 guesses or a chart, and 0.002 to 0.004 for confirming a fetch.
 
 ## The port

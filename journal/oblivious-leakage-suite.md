@@ -1,7 +1,7 @@
 # The leakage suite of the oblivious engine
 
 The paged engine's suite has limits above chance, and knows pages. The oblivious engine claims chance, so its suite needs tests whose chance level is exact,
-and controls that show their power. [docs/security.md](../docs/security.md#its-leakage-suite) lists the runs, and the results on 3.75 million records.
+and controls that show their power. [docs/security.md](../docs/concepts/security.md#the-leakage-suite) lists the runs, and the results on 3.75 million records.
 The limits were fixed before the first run: no violation, and four standard errors. All times here are from a host that was about 2.3 times slower than usual.
 
 It found two leaks, both in volumes and not in the oblivious store: [the end of a shard's rounds](bugs/N-last-request-in-rounds.md) and

@@ -1,6 +1,6 @@
 # Runs on one machine
 
-[docs/performance.md](../docs/performance.md) has the machine, the commands and the current figures. This page has all the runs.
+[docs/performance.md](../docs/concepts/performance.md) has the machine, the commands and the current figures. This page has all the runs.
 Each comparison had its own host. Pairs are fetch / store, and steal is the mean number of cores that the hypervisor withheld.
 
 ## Commit 16c06d7
@@ -174,7 +174,7 @@ The disk's capacities are the lowest and highest write rates of the saturated ru
   over 20 ms, with 27 to 30 ms in the `commit` stage. This matches the disk's slow periods; the device's latency was not recorded.
 
 A store's p99 is about the same at 24,000 and 50,000/s. A store waits for a log batch to leave, and then for
-two syncs in series. These are the mean milliseconds in each [stage](../docs/monitoring.md) at 24,000/s:
+two syncs in series. These are the mean milliseconds in each [stage](../docs/reference/monitoring.md) at 24,000/s:
 
 | | `thread` | `round` | `providers` | `commit` |
 | --- | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 ## Problem
 
 The goal is 66,000 `hospital` operations/s within 25 ms. It was not reached. All runs used the layout of
-[performance.md](../docs/performance.md), windows of 3 to 6 s, and builds from during the work on 0.3.0. Most were before steady state.
+[performance.md](../docs/concepts/performance.md), windows of 3 to 6 s, and builds from during the work on 0.3.0. Most were before steady state.
 
 ## Profile
 
@@ -56,7 +56,7 @@ A warm cluster loaded 30,000 records/s at 41 KB each, which is 1.2 GB/s. So 50,0
 
 ## A full shard against release 0.2.0
 
-0ff9ab8 and a0128ff alternated at 20,000/s; [performance.md](../docs/performance.md#a-shard-of-full-size) has the command and the p99s.
+0ff9ab8 and a0128ff alternated at 20,000/s; [performance.md](../docs/concepts/performance.md) has the command and the p99s.
 Loading took longer than guessed, so the timeout of 250 s ended all six runs, four of them inside the window of 30 s. No answer was wrong.
 The cache of 64 MiB is 5.3% of the record bytes, a little over the benchmark's limit.
 

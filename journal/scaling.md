@@ -1,6 +1,6 @@
 # Scaling out
 
-[docs/scaling.md](../docs/scaling.md) has the machines and the latest figures. This page has every run, what
+[docs/scaling.md](../docs/concepts/scaling.md) has the machines and the latest figures. This page has every run, what
 changed because of them, and what was not run. Every figure here is one run, and most are
 20 to 30 s long. Latencies are the fetch / store p99 in ms.
 
@@ -353,7 +353,7 @@ into the pauses, so **every later fault came during a repair**, and one provider
 | A gateway machine is destroyed | A stall of 2 s, p99 of 50 ms in 15 s | Its shard stalled for 1.3 s, and 2,103 requests failed. The p99 was back at the repair's level after 2 s, which **missed** 50 ms. |
 
 The history check passed on 115,958 calls beside these faults, and no run had a wrong answer. Last came a
-[read-back](../docs/benchmarking.md#checking-across-runs) of all 3.75 million records, which found **no lost store or
+[read-back](../docs/reference/benchmarking.md#checking-across-runs) of all 3.75 million records, which found **no lost store or
 delete**: 3,746,597 had their exact version, 2,381 stayed deleted, and 1,022 had one of the states that
 overlapping writes or unknown outcomes allow.
 
@@ -392,10 +392,10 @@ then five others, which returned with empty disks.
 | Check | Result |
 | --- | --- |
 | History | Passed on 11,661 calls. |
-| Read-back of all records | No wrong answer: 99,581 had their exact version, 17 stayed deleted and 402 were [ambiguous](../docs/benchmarking.md#checking-across-runs). |
+| Read-back of all records | No wrong answer: 99,581 had their exact version, 17 stayed deleted and 402 were [ambiguous](../docs/reference/benchmarking.md#checking-across-runs). |
 | Leakage, before the faults | All six exact checks passed on 1.5 million labels. |
 | Leakage, whole run | None of 3.8 million labels was written twice or seen at two providers, so none collided. The five checks that apply under faults passed. |
-| Labels read twice | 15,899 of 3.4 million, all by a shard's new leader just after the four changes of leader. It [refills its pool](../docs/architecture.md#a-fetch) that way. |
+| Labels read twice | 15,899 of 3.4 million, all by a shard's new leader just after the four changes of leader. It [refills its pool](../docs/internals/architecture.md#a-fetch) that way. |
 
 ## Not run
 

@@ -7,7 +7,7 @@ One allows more time: a provider that rejects puts stops the others' writes only
 
 | Promise | Paged test | Test now |
 | --- | --- | --- |
-| The seeds keep every invariant, and repeat in any process. | `SimulationTest`, `ReplayTest` | `ObliviousSimulationTest`, **`ReplayTest`** |
+| The seeds keep every invariant, and repeat in any process. | `SimulationTest`, `ReplayTest` | `SimulationTest`, **`ReplayTest`** |
 | Splits keep every invariant and stay available. | `SplitSimulationTest`, `SplitAvailabilityTest` | `SplitSimulationTest`, `SplitTest`, `SplitDamageTest` |
 | A full provider refuses only growth, and deletes make room. | `DiskSpaceTest` | `DiskSpaceTest` (**4 more**), `RepairTest`. Deletes on disks that another program has filled passed or failed with the free files that were left, so that test was not kept. |
 | Space returns, and an idle shard stops writing. | `SweepConvergenceTest`, `IdleShardTest` | `SpaceReturnTest`, `FaultTest.idleShardStopsWriting`, `WRITES_STOP` |

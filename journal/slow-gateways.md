@@ -8,7 +8,7 @@ At full size, one leader held 67 to 100% of the slowest 1% of requests.
 
 ## Design
 
-Each gateway sums its delays for each 0.4 s, and publishes the last 25 sums in its status poll. [The manual](../docs/failover.md#slow-gateways) has the probes and rules.
+Each gateway sums its delays for each 0.4 s, and publishes the last 25 sums in its status poll. [The manual](../docs/internals/failover.md#slow-gateways) has the probes and rules.
 `consensus.comparison` decides, without threads or I/O. `GatewayMonitor` and `gateway.probes` measure.
 
 | Choice | Reason | Rejected |

@@ -65,5 +65,5 @@ extents are stored at once.
 
 ## What remains
 
-[keys.md](../docs/keys.md#restored-memory-images) lists the risks that no page cipher removes. Pads are written before
+[keys.md](../docs/operations/keys.md#restored-memory-images) lists the risks that no page cipher removes. Pads are written before
 their page exists, so they cannot depend on its contents.

@@ -2,7 +2,7 @@
 
 These are tuning runs on an otherwise idle 32-vCPU virtual machine. Unless stated: `hospital`, 100,000
 records, 8 to 10 s per rate, one run each, with caches somewhat above the 5% budget. They choose
-between options. [docs/performance.md](../docs/performance.md) has the figures by the rules.
+between options. [docs/performance.md](../docs/concepts/performance.md) has the figures by the rules.
 
 ## What limited the first version
 

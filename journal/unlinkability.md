@@ -1,6 +1,6 @@
 # Unlinkability: what each mechanism gains and costs
 
-[docs/security.md](../docs/security.md) has the current results. This entry has the control runs, the
+[docs/security.md](../docs/concepts/security.md) has the current results. This entry has the control runs, the
 experiments behind each mechanism, and the effect of each setting. [moderate-load.md](moderate-load.md)
 continues it, and replaces the random reads of dead pages.
 

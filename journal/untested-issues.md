@@ -1,6 +1,6 @@
 # Open issues without a test
 
-[The README](../README.md#known-issues) lists those that have one.
+[The README](../KNOWN-ISSUES.md) lists those that have one.
 
 ## Could lose data or answer wrongly
 

@@ -15,7 +15,7 @@ SQL does not tell the gateways' role a server's free space, so `SpaceCheck` has 
 ## Fix
 
 None in the paged engine. Refusing every such split would also stop those that fit.
-[The oblivious engine](../engine-splits.md) refuses them (`SpaceCheckTest.obliviousSplitNeedsThePostgresqlMembersCapacity`).
+[The oblivious engine](../engine-splits.md) refuses them (`SpaceCheckTest.splitNeedsThePostgresqlMembersCapacity`).
 
 ## Test
 

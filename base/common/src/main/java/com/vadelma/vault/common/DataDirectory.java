@@ -64,7 +64,7 @@ public final class DataDirectory implements AutoCloseable {
   public static DataDirectory open(GatewayConfig config) throws IOException {
     if (config.needsConversion()) {
       throw new ConfigException(
-          "the bundle of gateway %s belongs to a cluster of release 0.4.0 or earlier, whose data needs a conversion; nothing was changed. Stop all gateways, upgrade the provider nodes, and run 'vadelma upgrade convert BUNDLE' on all gateways' machines at the same time. If the cluster is converted already, run 'vadelma upgrade finish', and use the new bundle. See docs/conversion.md"
+          "the bundle of gateway %s belongs to a cluster of release 0.4.0 or earlier, whose data needs a conversion; nothing was changed. Stop all gateways, upgrade the provider nodes, and run 'vadelma upgrade convert BUNDLE' on all gateways' machines at the same time. If the cluster is converted already, run 'vadelma upgrade finish', and use the new bundle. See docs/operations/conversion.md"
               .formatted(config.name()));
     }
     PadFormat padFormat = config.shardSettings().padFormat();

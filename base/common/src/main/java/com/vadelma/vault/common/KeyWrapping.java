@@ -151,7 +151,9 @@ public record KeyWrapping(
   public static char[] readPassphrase(Path file) {
     if (Files.notExists(file)) {
       throw new ConfigException(
-          file + " does not exist; install the keyring's passphrase there (see docs/keys.md)");
+          file
+              + " does not exist; install the keyring's passphrase there (see"
+              + " docs/operations/keys.md)");
     }
     String passphrase = ConfigFiles.readText(file).strip();
     if (passphrase.isEmpty()) {

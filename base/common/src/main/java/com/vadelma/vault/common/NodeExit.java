@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The exit codes of a node that fails. The systemd units decide by them whether to restart it, and
- * docs/cli.md lists them. Those from 70 on are the codes of sysexits.h.
+ * docs/reference/cli.md lists them. Those from 70 on are the codes of sysexits.h.
  */
 public final class NodeExit {
   private static final int CONFIGURATION_MISTAKE = 2;

@@ -7,14 +7,14 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows one of the README's known issues. The test runs, and counts as skipped if
- * it fails as expected. It fails the build if it passes, or if it fails for another reason.
+ * Marks a test that shows an issue of KNOWN-ISSUES.md. The test runs, and counts as skipped if it
+ * fails as expected. It fails the build if it passes, or if it fails for another reason.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** Returns the issue's id in the README. */
+  /** Returns the issue's id in KNOWN-ISSUES.md. */
   String issue();
 
   /** Returns a part of the message of the expected {@link AssertionError}; must not be blank. */

@@ -45,7 +45,7 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
       throw new TestAbortedException("known issue " + issue + ": " + message, failure);
     }
     throw new AssertionError(
-        "the test of known issue %s passed; remove @ExpectedFailure and the README's entry"
+        "the test of known issue %s passed; remove @ExpectedFailure and its entry in KNOWN-ISSUES.md"
             .formatted(issue));
   }
 }

@@ -33,7 +33,7 @@ final class ConversionCheck {
   /** The eviction period of the least default cache, which a small shard may have to itself. */
   private static final int MIN_CACHE_PERIOD = 160_000;
 
-  /** What the providers write for one block, before parity; see docs/conversion.md. */
+  /** What the providers write for one block, before parity; see docs/operations/conversion.md. */
   private static final int WRITTEN_BYTES_PER_BLOCK = 48_000;
 
   private static final double REFERENCE_BYTES_PER_SECOND = 1e9;

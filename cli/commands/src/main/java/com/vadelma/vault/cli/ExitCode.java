@@ -1,6 +1,6 @@
 package com.vadelma.vault.cli;
 
-/** The exit codes of all commands. docs/cli.md lists them. */
+/** The exit codes of all commands. docs/reference/cli.md lists them. */
 public final class ExitCode {
   public static final int OK = 0;
 

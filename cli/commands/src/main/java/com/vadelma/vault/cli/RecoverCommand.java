@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
     name = "recover",
     description = {
       "Restore the directory from the providers after the gateways' disks were lost.",
-      "Stop all gateways, run this for each of them, then start them. See docs/recovery.md."
+      "Stop all gateways, run this for each of them, then start them. See"
+          + " docs/operations/recovery.md."
     })
 final class RecoverCommand implements Callable<Integer>, GatewayRecovery.Listener {
   @Parameters(

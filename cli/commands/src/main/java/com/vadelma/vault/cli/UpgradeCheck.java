@@ -158,7 +158,7 @@ final class UpgradeCheck {
     } else if (config.readPostgresqlConnection(name).requiresStandby()) {
       addFinding(
           Kind.NOTE,
-          "%s serves only while every standby in its synchronous_standby_names is connected; give its operator docs/provider.md"
+          "%s serves only while every standby in its synchronous_standby_names is connected; give its operator docs/operations/provider.md"
               .formatted(name));
     }
   }

@@ -80,7 +80,7 @@ final class UpgradeCommand {
       description = {
         "Convert a stopped cluster of release 0.4.0 or earlier to the format of this one.",
         "Stop all gateways, then run this on each of their machines at the same time. It can be"
-            + " interrupted and repeated. See docs/conversion.md."
+            + " interrupted and repeated. See docs/operations/conversion.md."
       })
   int convertCluster(
       @Parameters(arity = "1..*", paramLabel = "BUNDLE", description = BUNDLE_DESCRIPTION)

@@ -128,7 +128,7 @@ class DeploymentTest {
     GatewayConfig config = GatewayConfig.load(bundle);
     assertThatThrownBy(() -> config.keyWrapping().readSecret(config.keyringFile()))
         .hasMessageContaining("etc/vadelma-secrets/keyring.passphrase")
-        .hasMessageContaining("docs/keys.md");
+        .hasMessageContaining("docs/operations/keys.md");
     Files.move(
         deployment.getPassphraseFile().getParent(), directory.resolve("etc/vadelma-secrets"));
 

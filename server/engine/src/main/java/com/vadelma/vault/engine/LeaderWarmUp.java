@@ -59,7 +59,7 @@ public final class LeaderWarmUp {
   private final RecordLocator locator = new RecordLocator(keyring);
   private final SplittableRandom random = new SplittableRandom(1);
   private final Scheduler scheduler;
-  private final ObliviousShard replica;
+  private final ShardReplica replica;
 
   /**
    * The arguments should have the classes that real shards use. Compiled code assumes the classes
@@ -89,7 +89,7 @@ public final class LeaderWarmUp {
                     transport,
                     storageMetrics)));
     replica =
-        new ObliviousShard(
+        new ShardReplica(
             new EngineEnvironment(
                 SHARD,
                 () -> 1,

@@ -1,2 +1,2 @@
-/** One gateway's replica of a shard of the oblivious engine, and the leader that runs on it. */
+/** One gateway's replica of a shard, and the leader that runs on it. */
 package com.vadelma.vault.engine;

@@ -66,7 +66,7 @@ final class ShardFixture {
 
   Keyring keyring;
   Membership membership;
-  ObliviousShard shard;
+  ShardReplica shard;
   Consumer<Command> proposalListener = _ -> {};
   IntConsumer entrySizeListener = _ -> {};
   BiConsumer<Long, byte[]> commitListener = (_, _) -> {};
@@ -133,7 +133,7 @@ final class ShardFixture {
             IntStream.range(0, refillRequestCounts.length)
                 .mapToObj(this::createRefillThread)
                 .toList());
-    shard = new ObliviousShard(environment);
+    shard = new ShardReplica(environment);
     startLeading();
     runUntil(() -> shard.getDirectory().isCreated());
   }
@@ -180,8 +180,8 @@ final class ShardFixture {
     changeLeader(createReplica(checkpoint));
   }
 
-  ObliviousShard createReplica(byte[] checkpoint) {
-    var replica = new ObliviousShard(environment);
+  ShardReplica createReplica(byte[] checkpoint) {
+    var replica = new ShardReplica(environment);
     try {
       replica.readCheckpoint(new ByteArrayInputStream(checkpoint)).run();
     } catch (IOException e) {
@@ -191,7 +191,7 @@ final class ShardFixture {
   }
 
   /** Starts a new term on {@code replica}, which may be the present one. */
-  void changeLeader(ObliviousShard replica) {
+  void changeLeader(ShardReplica replica) {
     shard.stopLeading();
     shard = replica;
     startLeading();

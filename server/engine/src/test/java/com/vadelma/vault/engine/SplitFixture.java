@@ -119,7 +119,7 @@ final class SplitFixture {
 
   /** The one replica of a shard. */
   final class Replica implements ReplicatedLog {
-    ObliviousShard shard;
+    ShardReplica shard;
     Consumer<Command> proposalListener = _ -> {};
 
     /** Carries the requests of the shard's thread and of its jobs. */
@@ -162,7 +162,7 @@ final class SplitFixture {
       splitEnvironment =
           new SplitEnvironment(
               () -> index == 0, () -> listHandovers(index), SplitFixture.this::sendRequest);
-      shard = new ObliviousShard(environment, splitEnvironment);
+      shard = new ShardReplica(environment, splitEnvironment);
       shard.startLeading(this, ++term);
     }
 
@@ -172,7 +172,7 @@ final class SplitFixture {
       var checkpoint = new ByteArrayOutputStream();
       try {
         shard.captureCheckpoint().writeTo(checkpoint);
-        shard = new ObliviousShard(environment, splitEnvironment);
+        shard = new ShardReplica(environment, splitEnvironment);
         shard.readCheckpoint(new ByteArrayInputStream(checkpoint.toByteArray())).run();
       } catch (IOException e) {
         throw new UncheckedIOException(e);

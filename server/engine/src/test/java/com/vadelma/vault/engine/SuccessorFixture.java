@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A follower of a {@link ShardFixture}, whose log entries and updates the test delivers. */
 final class SuccessorFixture {
-  ObliviousShard follower;
+  ShardReplica follower;
 
   /** Whether committed log entries wait for {@link #applyLogEntries}. */
   boolean isLagging;
@@ -73,7 +73,7 @@ final class SuccessorFixture {
   /** Makes the follower lead, and the leader follow. */
   void swapRoles() {
     applyLogEntries();
-    ObliviousShard formerLeader = fixture.shard;
+    ShardReplica formerLeader = fixture.shard;
     fixture.changeLeader(follower);
     follower = formerLeader;
     restartStream();

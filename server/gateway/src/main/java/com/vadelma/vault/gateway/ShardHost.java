@@ -27,7 +27,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final NettyStorageTransport writeProbeTransport;
 
   private final Resources sharedResources = new Resources();
-  private final ObliviousReplicaFactory replicaFactory;
+  private final ReplicaFactory replicaFactory;
   private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
 
   ShardHost(
@@ -50,7 +50,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     var services =
         ReplicaServices.create(
             config, instrumentation.decorateTransport(puts::observePuts), frontEnd, postgresql);
-    replicaFactory = new ObliviousReplicaFactory(services, sharedResources);
+    replicaFactory = new ReplicaFactory(services, sharedResources);
     providerProber.start();
     frontEnd.setUnreachableProviders(providerProber::getUnreachableProviders);
   }
@@ -80,7 +80,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     closeReplica(shard);
     var resources = new Resources();
     replicas.put(shard, resources);
-    ObliviousReplicaFactory.Replica replica = replicaFactory.createReplica(shard, resources);
+    ReplicaFactory.Replica replica = replicaFactory.createReplica(shard, resources);
     // The replica leads only while the documents are current, because with an outdated keyring it
     // could meet data that it cannot open.
     return frontEnd

@@ -34,7 +34,7 @@ class DependencyTest {
     assertThatThrownBy(() -> checkAvoids("reader", DependencyTest::isPaged))
         .hasMessageContaining("PageTable");
     assertThatThrownBy(() -> checkAvoids("converter", DependencyTest::canWrite))
-        .hasMessageContainingAll("Request$Delete", "ObliviousShard", "DurableFiles");
+        .hasMessageContainingAll("Request$Delete", "ShardReplica", "DurableFiles");
   }
 
   private static boolean isPaged(JavaClass type) {

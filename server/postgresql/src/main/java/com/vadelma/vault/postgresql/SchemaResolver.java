@@ -226,6 +226,7 @@ final class SchemaResolver {
   }
 
   private static SQLException createRefusal(String reason) {
-    return new SQLException("refused, because " + reason + "; see Identity in docs/storage.md");
+    return new SQLException(
+        "refused, because " + reason + "; see Identity in docs/operations/storage.md");
   }
 }

@@ -43,7 +43,7 @@ final class GeneratedClient implements AutoCloseable {
             "-jar",
             TOOLS.resolve("openapi-generator-cli.jar").toString(),
             "generate",
-            "--input-spec=docs/openapi.yaml",
+            "--input-spec=docs/reference/openapi.yaml",
             "--generator-name=" + (language.equals("python") ? language : "java"),
             "--output=" + directory);
     boolean isNative = language.equals("java-native");

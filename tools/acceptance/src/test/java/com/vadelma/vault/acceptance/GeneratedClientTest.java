@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the clients that openapi-generator writes from docs/openapi.yaml. */
+/** Runs the clients that openapi-generator writes from docs/reference/openapi.yaml. */
 @ExtendWith(SharedCluster.class)
 class GeneratedClientTest {
   private final TestCluster cluster;

@@ -28,7 +28,7 @@ class MonitoringTest {
   private static final Pattern SELECTOR =
       Pattern.compile("\\b((?:vadelma|jvm|process)_[a-z_]+)(?:\\{([^}]*)})?");
   private static final Pattern MATCHER = Pattern.compile("([a-z_]+)=~?\"([^\"]*)\"");
-  private static final Path DOCUMENTATION = Path.of("docs/monitoring.md");
+  private static final Path DOCUMENTATION = Path.of("docs/reference/monitoring.md");
 
   private final TestCluster cluster;
 

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Holds docs/openapi.yaml to a running gateway. */
+/** Holds docs/reference/openapi.yaml to a running gateway. */
 @ExtendWith(SharedCluster.class)
 class OpenApiTest {
   private static final SchemaRegistry SCHEMAS =
@@ -39,7 +39,7 @@ class OpenApiTest {
 
   OpenApiTest(TestCluster cluster) throws IOException {
     this.cluster = cluster;
-    document = new YAMLMapper().readTree(new File("docs/openapi.yaml"));
+    document = new YAMLMapper().readTree(new File("docs/reference/openapi.yaml"));
   }
 
   @Test

@@ -135,7 +135,9 @@ class PackageTest {
   }
 
   private static String readClientSnippet(String language) throws IOException {
-    return Files.readString(Path.of("docs/client.md")).split("```" + language)[1].split("```")[0];
+    return Files.readString(Path.of("docs/reference/client.md"))
+        .split("```" + language)[1]
+        .split("```")[0];
   }
 
   private static void writeFromTemplate(Path file, String value) throws IOException {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** Provider 0 is a primary with two standbys, set up as docs/storage.md describes. */
+/** Provider 0 is a primary with two standbys, set up as docs/operations/storage.md describes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PostgresqlFailoverTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);

@@ -14,8 +14,8 @@ class ShrinkingStoreTest {
   private static final Duration IDLE_DURATION = Duration.ofSeconds(4);
 
   /**
-   * The slots at all providers that docs/operations.md bounds: twice the arrays of 3,100 blocks in
-   * 32 closing partitions, and the log.
+   * The slots at all providers that docs/operations/cluster.md bounds: twice the arrays of 3,100
+   * blocks in 32 closing partitions, and the log.
    */
   private static final int MAX_STORED_SLOTS = 220_000;
 

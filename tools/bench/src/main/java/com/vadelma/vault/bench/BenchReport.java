@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a benchmark; docs/benchmarking.md describes the fields. */
+/** The result of a benchmark; docs/reference/benchmarking.md describes the fields. */
 public record BenchReport(
     int formatVersion,
     String workload,

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The result of one measured run; docs/benchmarking.md describes the fields. */
+/** The result of one measured run; docs/reference/benchmarking.md describes the fields. */
 record RunReport(
     String kind,
     int targetRate,

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.vadelma.vault.history.History;
 import com.vadelma.vault.history.HistoryChecker;
-import com.vadelma.vault.simulation.oblivious.ObliviousSimulation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Map;
@@ -47,7 +46,7 @@ public final class SimulationMain {
   private static void runAndReport(long seed, boolean printsDetails, Map<String, Long> totals) {
 
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    SeedReport report = ObliviousSimulation.runSeed(seed);
+    SeedReport report = Simulation.runSeed(seed);
     long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
     totals.merge("CPU ms", NANOSECONDS.toMillis(cpuNanos), Long::sum);
     if (printsDetails) {

@@ -85,7 +85,7 @@ public final class LogEntryCodec {
         throw new IllegalArgumentException(
             "log entry format version "
                 + formatVersion
-                + " is not the oblivious engine's version "
+                + " is not the supported version "
                 + FORMAT_VERSION
                 + "; run the release and engine that wrote it");
       }

@@ -1,2 +1,2 @@
-/** The commands of the oblivious engine's directory, and their results. */
+/** The commands of a shard's directory, and their results. */
 package com.vadelma.vault.directory.commands;

@@ -71,7 +71,7 @@ public final class ShardDirectory {
       throw new IOException(
           "checkpoint format version "
               + formatVersion
-              + " is not the oblivious engine's version "
+              + " is not the supported version "
               + FORMAT_VERSION
               + "; run the release and engine that wrote it");
     }

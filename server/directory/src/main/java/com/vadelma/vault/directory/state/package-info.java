@@ -1,2 +1,2 @@
-/** The replicated state machine of one shard of the oblivious engine. */
+/** The replicated state machine of one shard. */
 package com.vadelma.vault.directory.state;

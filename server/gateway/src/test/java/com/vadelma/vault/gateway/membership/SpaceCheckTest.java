@@ -182,8 +182,8 @@ class SpaceCheckTest {
   /** Half of 60 MiB moves, the child needs 100 MiB in any case, and 20% must stay free. */
   @ParameterizedTest
   @CsvSource({"187, 1", "188, 0"})
-  void obliviousChildMayNeedAtEachProviderWhatItsParentNeedsAtAny(long capacityMib, int count) {
-    setObliviousShard();
+  void childMayNeedAtEachProviderWhatItsParentNeedsAtAny(long capacityMib, int count) {
+    setShardReplica();
     setNodes(0, 3, 20, capacityMib);
     cluster.nodes.stream()
         .filter(node -> node.provider() > 0)
@@ -196,8 +196,8 @@ class SpaceCheckTest {
   }
 
   @Test
-  void obliviousSplitNeedsThePostgresqlMembersCapacity() {
-    setObliviousShard();
+  void splitNeedsThePostgresqlMembersCapacity() {
+    setShardReplica();
     cluster.nodes.forEach(node -> setSpace(node, 60, 1000));
 
     assertThat(listPostgresqlSplitObstacles(null))
@@ -206,7 +206,7 @@ class SpaceCheckTest {
   }
 
   /** Provider 1 has the closing shares. */
-  private void setObliviousShard() {
+  private void setShardReplica() {
     List<Long> requiredBytes = List.of(20L << 20, 60L << 20, 20L << 20, 20L << 20);
     cluster.engine =
         new EngineStatus(0, 0, 0, 0, 0, 0, 0, false, false, 0, List.of(), requiredBytes);

@@ -10,8 +10,8 @@ import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.extents.StoredArray;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.EngineEnvironment;
-import com.vadelma.vault.engine.ObliviousShard;
 import com.vadelma.vault.engine.RecordImporter;
+import com.vadelma.vault.engine.ShardReplica;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
@@ -52,7 +52,7 @@ final class OfflineShard implements AutoCloseable {
 
   private final int shardNumber;
   private final Scheduler scheduler;
-  private final ObliviousShard shard;
+  private final ShardReplica shard;
   private final Semaphore blockPermits = new Semaphore(MAX_PENDING_BLOCKS);
   private volatile long lastProgressNanos = System.nanoTime();
   private volatile @Nullable RefusalCause lastRefusal;
@@ -64,7 +64,7 @@ final class OfflineShard implements AutoCloseable {
   OfflineShard(EngineEnvironment environment, Checkpoint checkpoint) throws IOException {
     shardNumber = environment.shard();
     scheduler = environment.scheduler();
-    shard = new ObliviousShard(environment);
+    shard = new ShardReplica(environment);
     var bytes = new FastByteArrayOutputStream();
     checkpoint.writeTo(bytes);
     scheduler.execute(shard.readCheckpoint(new ByteArrayInputStream(bytes.array, 0, bytes.length)));

@@ -2,7 +2,7 @@ package com.vadelma.vault.migration.converter;
 
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.engine.EngineEnvironment;
-import com.vadelma.vault.engine.ObliviousShard;
+import com.vadelma.vault.engine.ShardReplica;
 import com.vadelma.vault.migration.reader.PagedKeys;
 import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ public final class PagedExtentDeleter {
   private static final int PASSES_PER_ERASURE_DEADLINE = 8;
 
   private final EngineEnvironment environment;
-  private final ObliviousShard shard;
+  private final ShardReplica shard;
 
   /** By node id, when its next deletion is due. A node without an entry is due. */
   private final Map<Integer, Long> dueNanosByNode = new HashMap<>();
@@ -35,14 +35,14 @@ public final class PagedExtentDeleter {
   private long moveDueNanos;
   private boolean isMovingTombstone;
 
-  private PagedExtentDeleter(EngineEnvironment environment, ObliviousShard shard) {
+  private PagedExtentDeleter(EngineEnvironment environment, ShardReplica shard) {
     this.environment = environment;
     this.shard = shard;
     moveDueNanos = environment.scheduler().nanoTime();
   }
 
   /** Runs on the thread of {@code shard}, until that ends. */
-  public static void startDeleter(EngineEnvironment environment, ObliviousShard shard) {
+  public static void startDeleter(EngineEnvironment environment, ShardReplica shard) {
     new PagedExtentDeleter(environment, shard).scheduleCheck();
   }
 

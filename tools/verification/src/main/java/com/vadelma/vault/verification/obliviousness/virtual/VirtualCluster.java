@@ -12,7 +12,7 @@ import com.vadelma.vault.directory.commands.Command;
 import com.vadelma.vault.directory.commands.LogEntry;
 import com.vadelma.vault.directory.state.ShardDirectory;
 import com.vadelma.vault.engine.EngineEnvironment;
-import com.vadelma.vault.engine.ObliviousShard;
+import com.vadelma.vault.engine.ShardReplica;
 import com.vadelma.vault.engine.jobs.JobRunner;
 import com.vadelma.vault.engine.jobs.JobSpecification;
 import com.vadelma.vault.engine.jobs.LocalJobRunner;
@@ -92,7 +92,7 @@ final class VirtualCluster {
   long missedBlockCount;
   private final JobMode jobMode;
   private final EngineEnvironment environment;
-  private ObliviousShard shard;
+  private ShardReplica shard;
   private long term;
   private int pendingCount;
   private long answerCount;
@@ -151,7 +151,7 @@ final class VirtualCluster {
             scheduler,
             new ReadThread(new InlineScheduler(), this::sendLeaderRequest),
             List.of(new ReadThread(new InlineScheduler(), this::sendLeaderRequest)));
-    shard = new ObliviousShard(environment);
+    shard = new ShardReplica(environment);
     shard.startLeading(new FixedLatencyLog(), ++term);
   }
 
@@ -238,7 +238,7 @@ final class VirtualCluster {
   /** Replaces the leader by a replica that starts from its checkpoint, with an empty cache. */
   void replaceLeader() {
     var checkpoint = new ByteArrayOutputStream();
-    var replica = new ObliviousShard(environment);
+    var replica = new ShardReplica(environment);
     try {
       shard.captureCheckpoint().writeTo(checkpoint);
       replica.readCheckpoint(new ByteArrayInputStream(checkpoint.toByteArray())).run();

@@ -1,2 +1,0 @@
-/** The seeded simulation of the oblivious engine, and the count of its costs in virtual time. */
-package com.vadelma.vault.simulation.oblivious;
