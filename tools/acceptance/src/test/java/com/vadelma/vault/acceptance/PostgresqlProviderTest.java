@@ -47,7 +47,7 @@ class PostgresqlProviderTest {
   private static final String SINGLE = "p2-pg";
   private static final String REPLICATED = "p3-pg";
   private static final String STANDBY_NAMES = "synchronous_standby_names";
-  private static final int ARRAY_ITEM_BYTES = 16 << 10;
+  static final int ARRAY_ITEM_BYTES = 16 << 10;
   private static final List<AutoCloseable> RESOURCES = new ArrayList<>();
 
   private static PostgresqlServer single;
@@ -358,7 +358,7 @@ class PostgresqlProviderTest {
    * Items and log batches have 8, 10, 12, 14, 16, 20, ... slots of 1 KiB, and the backup's items
    * whole cells of 2 KiB behind a header. A chunk of a full backup has a fixed length.
    */
-  private static boolean isRoundedLength(int length) {
+  static boolean isRoundedLength(int length) {
     int slotCount = length / 1024;
     boolean isItem =
         length % 1024 == 0

@@ -3,6 +3,7 @@ package com.vadelma.vault.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.simulation.WorkMeter.Phase;
+import com.vadelma.vault.simulation.WorkMeter.Work;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.nio.file.Files;
@@ -28,11 +29,17 @@ class BoundedWorkTest {
   /** Between the two sizes a square root grows 2.8-fold, or 4-fold with its rounding. */
   private static final double MAX_GROWTH = 5;
 
+  /** The total for a fixed number of operations or seconds may grow like the square root. */
+  private static final double MAX_TOTAL_GROWTH = Math.sqrt(8);
+
+  /** A takeover refills the cache and a repair rewrites arrays, which both grow with the shard. */
+  private static final double MAX_TOTAL_GROWTH_OF_BULK_WORK = 1.3 * 8;
+
   /** Fewer steps take under a millisecond, and their samples are too few to compare. */
   private static final int NEGLIGIBLE_STEPS = LARGE_RECORD_COUNT / 8;
 
-  private static Map<Phase, Map<String, Long>> smallWork;
-  private static Map<Phase, Map<String, Long>> largeWork;
+  private static Map<Phase, Work> smallWork;
+  private static Map<Phase, Work> largeWork;
 
   @BeforeAll
   static void countSteps(@TempDir Path directory) throws Exception {
@@ -48,14 +55,46 @@ class BoundedWorkTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "IDLE_WITH_SCAN")
-  void noTaskGrowsWithTheShard(Phase phase) {
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*_SCAN")
+  void workStaysWithinItsGrowthLimits(Phase phase) {
+    Work small = smallWork.get(phase);
+    Work large = largeWork.get(phase);
+    System.out.printf(
+        "%s: %,d and %,d steps; longest task %,d and %,d%n",
+        phase, small.totalSteps, large.totalSteps, small.maxTaskSteps, large.maxTaskSteps);
+
     assertThat(findGrowingMethods(phase)).as("steps in one task that grow").isEmpty();
+    assertThat(doesLongestTaskGrow(phase)).as("the longest task grows").isFalse();
+    assertThat(doesTotalGrow(phase)).as("the total grows").isFalse();
   }
 
   @Test
   void oneScanOfTheRecordsIsFound() {
     assertThat(findGrowingMethods(Phase.IDLE_WITH_SCAN)).isNotEmpty();
+    assertThat(doesLongestTaskGrow(Phase.IDLE_WITH_SCAN)).isTrue();
+  }
+
+  @Test
+  void scanInShortTasksIsFoundByTheTotal() {
+    assertThat(findGrowingMethods(Phase.IDLE_WITH_SLICED_SCAN)).isEmpty();
+    assertThat(doesTotalGrow(Phase.IDLE_WITH_SLICED_SCAN)).isTrue();
+  }
+
+  private static boolean doesLongestTaskGrow(Phase phase) {
+    return exceedsGrowth(
+        smallWork.get(phase).maxTaskSteps, largeWork.get(phase).maxTaskSteps, MAX_GROWTH);
+  }
+
+  private static boolean doesTotalGrow(Phase phase) {
+    boolean isBulkWork = phase == Phase.TAKEOVER || phase == Phase.REPAIR;
+    return exceedsGrowth(
+        smallWork.get(phase).totalSteps,
+        largeWork.get(phase).totalSteps,
+        isBulkWork ? MAX_TOTAL_GROWTH_OF_BULK_WORK : MAX_TOTAL_GROWTH);
+  }
+
+  private static boolean exceedsGrowth(long smallSteps, long largeSteps, double maxGrowth) {
+    return largeSteps > maxGrowth * smallSteps && largeSteps > NEGLIGIBLE_STEPS;
   }
 
   /** Returns the steps at both sizes, by method. */
@@ -63,10 +102,11 @@ class BoundedWorkTest {
     var growingMethods = new TreeMap<String, List<Long>>();
     largeWork
         .get(phase)
+        .maxStepsByMethod
         .forEach(
             (method, largeSteps) -> {
-              long smallSteps = smallWork.get(phase).getOrDefault(method, 0L);
-              if (largeSteps > MAX_GROWTH * smallSteps && largeSteps > NEGLIGIBLE_STEPS) {
+              long smallSteps = smallWork.get(phase).maxStepsByMethod.getOrDefault(method, 0L);
+              if (exceedsGrowth(smallSteps, largeSteps, MAX_GROWTH)) {
                 growingMethods.put(method, List.of(smallSteps, largeSteps));
               }
             });
@@ -90,12 +130,12 @@ class BoundedWorkTest {
   }
 
   @SuppressWarnings("unchecked") // WorkMeter has written this type.
-  private static Map<Phase, Map<String, Long>> waitForResult(Process process, Path resultFile)
+  private static Map<Phase, Work> waitForResult(Process process, Path resultFile)
       throws Exception {
     String output = process.inputReader().readAllAsString();
     assertThat(process.waitFor()).as(output).isZero();
     try (var input = new ObjectInputStream(Files.newInputStream(resultFile))) {
-      return (Map<Phase, Map<String, Long>>) input.readObject();
+      return (Map<Phase, Work>) input.readObject();
     }
   }
 }

@@ -29,6 +29,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,8 +61,32 @@ final class WorkMeter implements Scheduler, ReplicatedLog {
     IDLE,
     /** The same, with one scan of the records added. */
     IDLE_WITH_SCAN,
+    /** The same, with that scan in one task for each partition. */
+    IDLE_WITH_SLICED_SCAN,
     REPAIR,
     TAKEOVER
+  }
+
+  /** The steps of one phase. */
+  static final class Work implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    /** By innermost method of the product, its most steps in one task. */
+    final TreeMap<String, Long> maxStepsByMethod = new TreeMap<>();
+
+    long maxTaskSteps;
+    long totalSteps;
+
+    private void addTask(List<StackTraceElement[]> stacks) {
+      var stepsByMethod = new HashMap<String, Long>();
+      stacks.forEach(
+          stack -> stepsByMethod.merge(findMethod(stack), (long) SAMPLING_PERIOD, Long::sum));
+      stepsByMethod.forEach(
+          (method, stepCount) -> maxStepsByMethod.merge(method, stepCount, Math::max));
+      long taskSteps = (long) SAMPLING_PERIOD * stacks.size();
+      maxTaskSteps = Math.max(maxTaskSteps, taskSteps);
+      totalSteps += taskSteps;
+    }
   }
 
   private final VirtualScheduler clock = new VirtualScheduler();
@@ -75,8 +100,8 @@ final class WorkMeter implements Scheduler, ReplicatedLog {
   private int pendingCount;
   private boolean isCounting;
 
-  /** By innermost method of the product, its most steps in one task. Null between the phases. */
-  private Map<String, Long> maxStepsByMethod;
+  /** Null between the phases. */
+  private Work currentWork;
 
   private WorkMeter(int recordCount) {
     this.recordCount = recordCount;
@@ -129,10 +154,10 @@ final class WorkMeter implements Scheduler, ReplicatedLog {
     }
   }
 
-  private Map<Phase, Map<String, Long>> measurePhases() throws IOException {
+  private Map<Phase, Work> measurePhases() throws IOException {
     IntStream.range(0, recordCount).forEach(id -> submitOperation(id, true));
     runUntil(() -> pendingCount == 0);
-    var work = new EnumMap<Phase, Map<String, Long>>(Phase.class);
+    var work = new EnumMap<Phase, Work>(Phase.class);
     work.put(Phase.OPERATIONS, measureSteps(this::runOperations));
 
     var checkpoint = new ByteArrayOutputStream();
@@ -145,15 +170,16 @@ final class WorkMeter implements Scheduler, ReplicatedLog {
     clock.advanceTime(Duration.ofSeconds(15));
     work.put(Phase.IDLE, measureSteps(this::runIdle));
     work.put(Phase.IDLE_WITH_SCAN, measureSteps(this::runIdleWithScan));
+    work.put(Phase.IDLE_WITH_SLICED_SCAN, measureSteps(this::runIdleWithSlicedScan));
     work.put(Phase.REPAIR, measureSteps(this::runRepair));
     return work;
   }
 
-  private Map<String, Long> measureSteps(Runnable phase) {
-    var result = new TreeMap<String, Long>();
-    maxStepsByMethod = result;
+  private Work measureSteps(Runnable phase) {
+    var result = new Work();
+    currentWork = result;
     phase.run();
-    maxStepsByMethod = null;
+    currentWork = null;
     return result;
   }
 
@@ -177,6 +203,12 @@ final class WorkMeter implements Scheduler, ReplicatedLog {
   private void runIdleWithScan() {
     execute(
         () -> IntStream.range(0, Shard.PARTITION_COUNT).forEach(shard.getDirectory()::listTags));
+    runIdle();
+  }
+
+  private void runIdleWithSlicedScan() {
+    IntStream.range(0, Shard.PARTITION_COUNT)
+        .forEach(partition -> execute(() -> shard.getDirectory().listTags(partition)));
     runIdle();
   }
 
@@ -232,18 +264,14 @@ final class WorkMeter implements Scheduler, ReplicatedLog {
   }
 
   private void runTask(Runnable task) {
-    if (maxStepsByMethod == null || isCounting) {
+    if (currentWork == null || isCounting) {
       task.run();
       return;
     }
     isCounting = true;
     List<StackTraceElement[]> stacks = StepCounter.sampleTask(task, SAMPLING_PERIOD);
     isCounting = false;
-    var stepsByMethod = new HashMap<String, Long>();
-    stacks.forEach(
-        stack -> stepsByMethod.merge(findMethod(stack), (long) SAMPLING_PERIOD, Long::sum));
-    stepsByMethod.forEach(
-        (method, stepCount) -> maxStepsByMethod.merge(method, stepCount, Math::max));
+    currentWork.addTask(stacks);
   }
 
   private static String findMethod(StackTraceElement[] stack) {
