@@ -46,7 +46,7 @@ class TopologyTest {
   @Test
   void removedSettingInATopologyOrABundleHasNoEffect(@TempDir Path bundle) throws IOException {
     String text =
-        Files.readString(EXAMPLE_FILE).replace("#dummy_ratio = 1.5", "forward_writes = 1");
+        Files.readString(EXAMPLE_FILE).replace("#pad_format = \"full\"", "forward_writes = 1");
     assertThat(text).contains("forward_writes");
     assertThat(readTopology(text).resolveSettings().toSettings()).isEqualTo(ShardSettings.DEFAULT);
 
@@ -85,13 +85,13 @@ class TopologyTest {
           provider = 3|provider = 4|nodes[21].provider|from 0 to 3
           '#replicas = 3'|replicas = 5|gateways|list at least 5
           '#cache_mib = 1024'|cache_mb = 1|cache_mb|use one of [cache_mib,
-          '#dummy_ratio = 1.5'|dummy_ratio = "2,5"|settings|set it to a number
-          '#dummy_ratio = 1.5'|dummy_ratio = true|settings|set it to a number
-          '#dummy_ratio = 1.5'|dummy_ratio = ""|settings|set it to a number
-          '#dummy_ratio = 1.5'|dummy_ratio = "two"|settings|is two; set it to a number
-          '#dummy_ratio = 1.5'|dummy_ratio = 0|settings|from 0.25 to 4
-          '#dummy_ratio = 1.5'|pad_format = "half"|settings|one of [full, seed]
-          '#dummy_ratio = 1.5'|space = 2|settings|is unknown; use one of
+          '#pad_format = "full"'|dummy_ratio = "2,5"|settings|set it to a number
+          '#pad_format = "full"'|dummy_ratio = true|settings|set it to a number
+          '#pad_format = "full"'|dummy_ratio = ""|settings|set it to a number
+          '#pad_format = "full"'|dummy_ratio = "two"|settings|is two; set it to a number
+          '#pad_format = "full"'|dummy_ratio = 0|settings|from 0.25 to 4
+          '#pad_format = "full"'|pad_format = "half"|settings|one of [full, seed]
+          '#pad_format = "full"'|space = 2|settings|is unknown; use one of
           '#operator = "provider-0"'|operator = "provider-1"|nodes[7].operator|also runs provider 0
           '#[keyring]'|[keyring]|keyring|set either passphrase_file
           """)
