@@ -56,11 +56,4 @@ public final class ClusterOption {
   VaultClient openClient() throws IOException {
     return new VaultClient(readClientConfig());
   }
-
-  /** Makes one API call with a client of its own, failing over between gateways. */
-  ApiResponse callApi(ApiRequest request) throws IOException {
-    try (VaultClient client = openClient()) {
-      return client.call(request);
-    }
-  }
 }

@@ -33,7 +33,6 @@ public final class LocalClusterOptions {
   final Map<Integer, PostgresqlConnection> postgresqlProviders = new TreeMap<>();
   UnaryOperator<Topology> topologyEditor = UnaryOperator.identity();
   @Nullable String gatewayMainClass;
-  List<String> gatewayJvmArguments = List.of();
   Function<String, Map<String, String>> environment = _ -> Map.of();
   boolean detached;
 
@@ -138,11 +137,6 @@ public final class LocalClusterOptions {
    */
   public LocalClusterOptions setGatewayMainClass(String className) {
     gatewayMainClass = className;
-    return this;
-  }
-
-  public LocalClusterOptions setGatewayJvmArguments(List<String> arguments) {
-    gatewayJvmArguments = List.copyOf(arguments);
     return this;
   }
 

@@ -63,7 +63,6 @@ final class NodeCommandLine {
     }
     String variable = "VADELMA_" + programName.toUpperCase(Locale.ROOT) + "_OPTS";
     command.addAll(splitWords(System.getenv().getOrDefault(variable, "")));
-    command.addAll(isGateway ? options.gatewayJvmArguments : List.of());
     if (isGateway && options.gatewayMainClass != null) {
       command.addAll(List.of("-cp", getOwnClassPath(), options.gatewayMainClass));
     } else {

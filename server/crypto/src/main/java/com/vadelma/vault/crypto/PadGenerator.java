@@ -9,13 +9,12 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Expands a fresh random seed into pads with AES-256-CTR. The keys alone cannot reproduce a pad:
- * they only wrap the seed while the directory holds it. Not thread-safe.
+ * Expands a fresh random seed into pads with AES-256-CTR. The keys cannot reproduce a pad.
+ * Not thread-safe.
  */
 public final class PadGenerator {
   private static final int SEED_BYTES = 32;
   private static final int BLOCK_BYTES = 16;
-  private static final String KEY_WRAP = "AES/KW/NoPadding";
 
   private SecretKey seed;
   private final Cipher cipher = Ciphers.createCipher("AES/CTR/NoPadding");
@@ -42,18 +41,6 @@ public final class PadGenerator {
     applyPad(0, 0, input, output, 0);
   }
 
-  /** Inverts {@link #wrapSeed}. */
-  public static PadGenerator unwrapSeed(Keyring keyring, int generation, byte[] wrappedSeed) {
-    Cipher wrapper = createWrapper(keyring, generation, Cipher.DECRYPT_MODE);
-    return new PadGenerator(Ciphers.transformBytes(wrapper, wrappedSeed));
-  }
-
-  /** Returns the seed encrypted with AES key wrap (RFC 3394). */
-  public byte[] wrapSeed(Keyring keyring, int generation) {
-    Cipher wrapper = createWrapper(keyring, generation, Cipher.ENCRYPT_MODE);
-    return Ciphers.transformBytes(wrapper, seed.getEncoded());
-  }
-
   /**
    * Writes {@code input} XOR the pad of ({@code provider}, {@code slot}) to {@code output}. An
    * input of zeros yields the pad itself.
@@ -68,10 +55,5 @@ public final class PadGenerator {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("generating the pad of slot " + slot + " failed", e);
     }
-  }
-
-  private static Cipher createWrapper(Keyring keyring, int generation, int mode) {
-    return Ciphers.createInitializedCipher(
-        KEY_WRAP, mode, keyring.deriveGenerationKey(generation, "pad-seed"));
   }
 }

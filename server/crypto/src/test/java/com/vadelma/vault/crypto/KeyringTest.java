@@ -96,13 +96,11 @@ class KeyringTest {
   }
 
   @Test
-  void padsDependOnSeedProviderAndSlotAndSurviveWrapping() {
+  void padsDependOnSeedProviderAndSlot() {
     PadGenerator generator = PadGenerator.generate(secureRandom);
     byte[] pad = generatePad(generator, 0, 7);
-    assertThat(
-            generatePad(PadGenerator.unwrapSeed(keyring, 1, generator.wrapSeed(keyring, 1)), 0, 7))
-        .isEqualTo(pad);
     assertThat(pad)
+        .isEqualTo(generatePad(generator, 0, 7))
         .isNotEqualTo(generatePad(generator, 1, 7))
         .isNotEqualTo(generatePad(generator, 0, 8))
         .isNotEqualTo(generatePad(PadGenerator.generate(secureRandom), 0, 7));

@@ -175,9 +175,6 @@ public final class ShardSplitter implements AutoCloseable {
       try {
         Thread.sleep(POLL_INTERVAL);
         ShardMap map = shardMap.get();
-        if (map.hasUnfinishedSplit() && !shards.allowsPlaceholders() && areAllGatewaysReachable()) {
-          shards.enablePlaceholders();
-        }
         LeaderClaim leader = router.getLeaders().get(0);
         if (map.hasUnfinishedSplit()
             && leader != null
@@ -190,18 +187,6 @@ public final class ShardSplitter implements AutoCloseable {
         LOG.warn("Cannot update the shard map; retrying: {}", e.getMessage());
       }
     }
-  }
-
-  /** Returns whether every gateway that is not drained answers. */
-  private boolean areAllGatewaysReachable() throws InterruptedException {
-    for (String gateway : membership.get().listUndrainedNames()) {
-      try {
-        var _ = router.callGateway(gateway, GatewayStatus.FETCH, true).get();
-      } catch (ExecutionException e) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void advanceSplit(ShardMap map) throws InterruptedException {

@@ -61,10 +61,6 @@ public final class HostedShard implements LogStateMachine {
     this.onClaimChanged = onClaimChanged;
   }
 
-  public int getIndex() {
-    return index;
-  }
-
   public Shard getShard() {
     return shard;
   }

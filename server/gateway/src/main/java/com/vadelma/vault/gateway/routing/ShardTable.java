@@ -19,7 +19,6 @@ public final class ShardTable {
   private final Supplier<ShardMap> shardMap;
   private final ConcurrentNavigableMap<Integer, HostedShard> shards = new ConcurrentSkipListMap<>();
   private final List<Runnable> claimListeners = new CopyOnWriteArrayList<>();
-  private volatile boolean allowsPlaceholders;
 
   public ShardTable(String gatewayName, Supplier<ShardMap> shardMap) {
     this.gatewayName = gatewayName;
@@ -96,15 +95,5 @@ public final class ShardTable {
         .filter(Objects::nonNull)
         .map(ShardStatus.LeaderStatus::writeFaults)
         .reduce(ShardStatus.WriteFaults.NONE, ShardStatus.WriteFaults::merge);
-  }
-
-  /** Returns whether this gateway has seen that all gateways can apply a split's placeholders. */
-  public boolean allowsPlaceholders() {
-    return allowsPlaceholders;
-  }
-
-  /** Lasts until this process ends, since no gateway can be downgraded. */
-  public void enablePlaceholders() {
-    allowsPlaceholders = true;
   }
 }

@@ -43,11 +43,6 @@ public record SplitTransport(ShardTable shards, List<Router> routers, CallHandle
     return routers.get(child % routers.size()).callLeader(child, formatMethod(child), request);
   }
 
-  @Override
-  public boolean allowsPlaceholders() {
-    return shards.allowsPlaceholders();
-  }
-
   private CompletableFuture<byte[]> handleRequest(int child, byte[] request) {
     try {
       return shards

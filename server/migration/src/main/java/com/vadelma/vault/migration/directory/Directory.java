@@ -145,29 +145,6 @@ public final class Directory {
         .anyMatch(tag -> records.findVersion(tag) == other.records.findVersion(tag));
   }
 
-  /** Returns the approximate length of a snapshot. */
-  public long estimateSnapshotBytes() {
-    return SNAPSHOT_BYTES_PER_ROW
-        * (pages.getTotals().getWrittenSlotCount() + getRecordCount() + idempotentResults.size());
-  }
-
-  /** Returns whether a write with {@code key} would only repeat an earlier result. */
-  public boolean hasResultFor(IdempotencyKey key) {
-    return idempotentResults.findResult(key, clockMillis) != null;
-  }
-
-  /**
-   * Returns the first result of {@code key} if the key has expired lately or is about to, so that a
-   * command with it could take effect again. Otherwise returns null.
-   */
-  public @Nullable Result findExpiringResult(IdempotencyKey key) {
-    return idempotentResults.findExpiringResult(key, clockMillis);
-  }
-
-  public long getSavedResultCount() {
-    return idempotentResults.size();
-  }
-
   /** Returns the commands that copy the results of the idempotency keys in {@code slice}. */
   public List<Command.ImportResult> listSavedResults(TableSlice slice) {
     return idempotentResults.listResults(slice);

@@ -127,14 +127,6 @@ public final class Extent {
     return wrappedSeed;
   }
 
-  /**
-   * Returns the number of committed slots. Nodes may also hold slots of failed log batches and
-   * flushes.
-   */
-  public int getWrittenSlotCount() {
-    return writtenSlotCount;
-  }
-
   /** Returns the number of committed shares at {@code provider}. */
   public int getShareCount(int provider) {
     return provider == format.logProvider() ? pageCount : writtenSlotCount;
@@ -152,11 +144,6 @@ public final class Extent {
   /** Returns whether a new leader would read one of this extent's pages to refill its pool. */
   public boolean hasRecentlyRetiredPage() {
     return recentlyRetiredCount > 0;
-  }
-
-  /** Returns whether a quarantined page has a share here. */
-  public boolean isPinned() {
-    return quarantinedShareCount > 0;
   }
 
   /** Returns whether {@code provider} has a committed share in the slot at {@code offset}. */
@@ -182,11 +169,6 @@ public final class Extent {
     return format.isLog()
         && offset < flags.length
         && Integer.bitCount(flags[offset] & PAD_FLAGS) == Slots.SHARE_COUNT - 1;
-  }
-
-  /** Returns the flags of the slot at {@code offset}, which must be below the capacity. */
-  int getFlags(int offset) {
-    return flags[offset];
   }
 
   boolean hasFlag(int offset, int flag) {

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** The extents of one kind, in the order of their numbers. Only the directory changes it. */
 public final class ExtentList extends AbstractList<Extent> implements RandomAccess {
   private final List<Extent> extents = new ArrayList<>();
-  long writtenSlotCount;
 
   ExtentList() {}
 
@@ -23,29 +22,17 @@ public final class ExtentList extends AbstractList<Extent> implements RandomAcce
     return extents.size();
   }
 
-  /** Returns the committed slots of all these extents. */
-  public long getWrittenSlotCount() {
-    return writtenSlotCount;
-  }
-
   /** Returns the index of the first extent whose number is at least {@code number}, or the size. */
   public int findIndexFrom(long number) {
     return SortedLists.findFirstIndex(extents, extent -> extent.getNumber() >= number);
   }
 
-  @Nullable Extent findExtentFrom(long number) {
-    int index = findIndexFrom(number);
-    return index < size() ? get(index) : null;
-  }
-
   /** Appends {@code extent}, whose number must exceed all others. */
   void addExtent(Extent extent) {
     extents.add(extent);
-    writtenSlotCount += extent.getWrittenSlotCount();
   }
 
   void removeExtent(Extent extent) {
     extents.remove(findIndexFrom(extent.getNumber()));
-    writtenSlotCount -= extent.getWrittenSlotCount();
   }
 }

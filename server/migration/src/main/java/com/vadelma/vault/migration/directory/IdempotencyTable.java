@@ -47,13 +47,6 @@ final class IdempotencyTable {
     return findResult(key, generation -> !generation.hasExpired(clockMillis));
   }
 
-  /** Returns the answer to a key that may have expired when a command proposed now is applied. */
-  @Nullable Result findExpiringResult(IdempotencyKey key, long clockMillis) {
-    long applicationMillis = clockMillis + PROPOSAL_MARGIN_MILLIS;
-    Result result = findResult(key, generation -> generation.hasExpired(applicationMillis));
-    return result != null && findResult(key, applicationMillis) == null ? result : null;
-  }
-
   private @Nullable Result findResult(IdempotencyKey key, Predicate<Generation> filter) {
     for (Generation generation : generations.reversed()) {
       Row row = filter.test(generation) ? generation.rows().get(key.high(), key.low()) : null;
@@ -98,10 +91,6 @@ final class IdempotencyTable {
   private static Command.ImportResult toImport(Row row) {
     var key = new IdempotencyKey(row.keyHigh(), row.keyLow(), row.first());
     return new Command.ImportResult(key, STATUSES[row.small()], row.second());
-  }
-
-  long size() {
-    return generations.stream().mapToLong(generation -> generation.rows().size()).sum();
   }
 
   void expireResults(long clockMillis) {

@@ -47,11 +47,9 @@ public final class PageTable {
   private final LongList newLogPages = new LongArrayList();
 
   private final PageMarks marks = new PageMarks();
-  private final ExtentTotals totals = new ExtentTotals();
   private final LayoutInterner interner = new LayoutInterner();
 
   private long nextExtentNumber;
-  private long pageCount;
 
   /** The pages that the log entry being applied has added to {@link #recentlyRetired}. */
   private int newRetiredCount;
@@ -65,19 +63,8 @@ public final class PageTable {
     return Objects.requireNonNull(extents.get(Slots.getExtentNumber(slot)), "extent of slot");
   }
 
-  /** Returns the oldest extent of either kind whose number is at least {@code number}. */
-  public @Nullable Extent findExtentFrom(long number) {
-    Extent data = dataExtents.findExtentFrom(number);
-    Extent log = logExtents.findExtentFrom(number);
-    return log == null || (data != null && data.getNumber() < log.getNumber()) ? data : log;
-  }
-
   public PageMarks getMarks() {
     return marks;
-  }
-
-  public ExtentTotals getTotals() {
-    return totals;
   }
 
   /** Returns the extents of both kinds, oldest first. Do not modify the collection. */
@@ -88,11 +75,6 @@ public final class PageTable {
   /** Returns a number above that of every extent that was ever opened. */
   public long getNextExtentNumber() {
     return nextExtentNumber;
-  }
-
-  /** Returns the number of pages, live or dead, in all data extents. */
-  public long getPageCount() {
-    return pageCount;
   }
 
   /** Returns the pages whose live entries a leader holds in memory, and those read since. */
@@ -107,10 +89,6 @@ public final class PageTable {
 
   public long[] getQuarantinedPages() {
     return quarantined.toLongArray();
-  }
-
-  boolean isQuarantined(long slot) {
-    return quarantined.contains(slot);
   }
 
   public boolean isUnreadPage(long slot) {
@@ -169,33 +147,16 @@ public final class PageTable {
   private void addExtent(Extent extent) {
     extents.put(extent.getNumber(), extent);
     getListOf(extent).addExtent(extent);
-    countExtent(extent, 1);
   }
 
   private void removeExtent(Extent extent) {
     extents.remove(extent.getNumber());
     marks.onExtentReleased(extent.getNumber());
     getListOf(extent).removeExtent(extent);
-    countExtent(extent, -1);
   }
 
   private ExtentList getListOf(Extent extent) {
     return extent.getFormat().isLog() ? logExtents : dataExtents;
-  }
-
-  private void countExtent(Extent extent, int change) {
-    countPages(extent, change * extent.pageCount);
-    totals.countExtent(extent, change);
-  }
-
-  private void countWrittenSlots(Extent extent, int change) {
-    extent.writtenSlotCount += change;
-    totals.addWrittenSlots(change);
-    getListOf(extent).writtenSlotCount += change;
-  }
-
-  private void countPages(Extent extent, int change) {
-    pageCount += extent.getFormat().isLog() ? 0 : change;
   }
 
   boolean advanceExtent(long number, State state) {
@@ -276,7 +237,7 @@ public final class PageTable {
     }
     boolean isAdded = shareSlots == null || extent.isPage(offset) || addPage(slot, shareSlots);
     extent.setFlags(offset, Extent.WRITTEN_FLAG);
-    countWrittenSlots(extent, 1);
+    extent.writtenSlotCount++;
     return isAdded;
   }
 
@@ -313,7 +274,6 @@ public final class PageTable {
     extent.setFlags(Slots.getOffset(slot), Extent.PAGE_FLAG);
     extent.pageCount++;
     extent.unreadPageCount++;
-    countPages(extent, 1);
     addReferences(slot, 1);
   }
 
@@ -326,7 +286,7 @@ public final class PageTable {
     for (int offset = 0; offset < extent.getCapacity(); offset++) {
       extent.setFlags(offset, padFlags | Extent.WRITTEN_FLAG);
     }
-    countWrittenSlots(extent, extent.getCapacity() - extent.writtenSlotCount);
+    extent.writtenSlotCount = extent.getCapacity();
     return true;
   }
 

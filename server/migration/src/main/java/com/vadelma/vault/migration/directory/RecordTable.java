@@ -35,8 +35,6 @@ public final class RecordTable {
   /** The large stores in progress, by version. The leader's queue limit bounds them. */
   private final Map<Long, StagedStore> stagedStores = new LinkedHashMap<>();
 
-  private long liveBytes;
-  private int placeholderCount;
 
   private record StagedStore(RecordTag tag, int indexLimit) {}
 
@@ -67,14 +65,6 @@ public final class RecordTable {
     return row == null ? Slots.NONE : row.second();
   }
 
-  /** Returns whether the record is a placeholder, or has an entry in a quarantined page. */
-  public boolean isUnreadable(RecordTag tag, RecordLocation location) {
-    return location.isPlaceholder()
-        || IntStream.range(0, location.getEntryCount())
-            .map(index -> location.isFragmented() ? index : RecordLocation.WHOLE_RECORD)
-            .anyMatch(index -> pages.isQuarantined(findEntrySlot(tag, location.version(), index)));
-  }
-
   public List<RecordTag> listTags(int partition) {
     var tags = new ArrayList<RecordTag>();
     records.forEachInPartition(
@@ -82,25 +72,8 @@ public final class RecordTable {
     return tags;
   }
 
-  /** Returns the version of each record of {@code slice}. */
-  public Map<RecordTag, Long> listVersions(TableSlice slice) {
-    var versions = new LinkedHashMap<RecordTag, Long>();
-    records.forEachInSlice(
-        slice, row -> versions.put(new RecordTag(row.keyHigh(), row.keyLow()), row.first()));
-    return versions;
-  }
-
   public long getRecordCount() {
     return records.size();
-  }
-
-  public int getPlaceholderCount() {
-    return placeholderCount;
-  }
-
-  /** Returns the total size of the records' bodies. */
-  public long getLiveBytes() {
-    return liveBytes;
   }
 
   private @Nullable Row findEntryRow(RecordTag tag, long version, int fragmentIndex) {
@@ -181,7 +154,6 @@ public final class RecordTable {
       return;
     }
     RecordLocation location = toLocation(row);
-    addSpace(location, -1);
     if (location.isPlaceholder()) {
       // The fragments of this version are those of the store that replaces the placeholder.
       return;
@@ -203,15 +175,9 @@ public final class RecordTable {
   }
 
   private void countRecord(RecordLocation location) {
-    addSpace(location, 1);
     if (!location.isFragmented()) {
       pages.addLiveEntry(location.address());
     }
-  }
-
-  private void addSpace(RecordLocation location, int sign) {
-    placeholderCount += location.isPlaceholder() ? sign : 0;
-    liveBytes += (long) sign * location.size();
   }
 
   private static RecordLocation toLocation(Row row) {

@@ -43,21 +43,6 @@ public record StripedBatch(int width, List<Label> shareLabels, List<Label> parit
     return Math.ceilDiv(column < width ? shareCount - column : shareCount, width);
   }
 
-  /** Returns the truncated SHA-256 of a batch's {@code shares}, which determine all its pieces. */
-  public static byte[] computeDigest(List<byte[]> shares) {
-    try {
-      var digest = MessageDigest.getInstance("SHA-256");
-      shares.forEach(digest::update);
-      return Arrays.copyOf(digest.digest(), DIGEST_BYTES);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JDK lacks SHA-256", e);
-    }
-  }
-
-  public int getRowCount() {
-    return parityLabels.size() / StripeCode.PARITY_COUNT;
-  }
-
   /** Returns whether a piece exists at this position; only the last row may lack some. */
   public boolean hasPiece(int row, int column) {
     return row < countPieces(width, shareLabels.size(), column);
@@ -67,12 +52,5 @@ public record StripedBatch(int width, List<Label> shareLabels, List<Label> parit
     return column < width
         ? shareLabels.get(row * width + column)
         : parityLabels.get(row * StripeCode.PARITY_COUNT + column - width);
-  }
-
-  /** Returns the labels of {@code column} by row. */
-  public List<Label> listLabels(int column) {
-    return IntStream.range(0, countPieces(width, shareLabels.size(), column))
-        .mapToObj(row -> getLabel(row, column))
-        .toList();
   }
 }

@@ -27,7 +27,7 @@ public sealed interface Outcome {
    * The record does not exist.
    *
    * @param absenceVersion matches a store's {@code If-Match} until the record is written; 0 unless
-   *     the fetch had {@code watchesAbsence} and the leader is of release 0.4.0 or later
+   *     the fetch had {@code watchesAbsence}
    */
   record NotFound(long absenceVersion) implements Outcome {
     public NotFound() {

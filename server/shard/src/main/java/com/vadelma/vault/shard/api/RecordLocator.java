@@ -29,8 +29,4 @@ public final class RecordLocator {
   public RecordTag computeTag(byte[] id) {
     return new RecordTag(hash.computeHash(id).getLong(), routingHash.computeHash(id));
   }
-
-  public static int selectShard(RecordTag tag, int shardCount) {
-    return ShardHash.selectShard(tag.low(), shardCount);
-  }
 }

@@ -37,13 +37,5 @@ public record SplitEnvironment(
      * fail, or never complete.
      */
     CompletableFuture<byte[]> sendRequest(int child, byte[] request);
-
-    /**
-     * Returns whether every gateway is known to run release 0.4.0 or later. An earlier one cannot
-     * apply a placeholder, and as a parent would delete the record behind it.
-     */
-    default boolean allowsPlaceholders() {
-      return false;
-    }
   }
 }
