@@ -1,8 +1,6 @@
 package com.vadelma.vault.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.vadelma.vault.client.ApiRequest;
-import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.ConfigException;

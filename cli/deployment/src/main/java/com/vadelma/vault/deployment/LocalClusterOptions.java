@@ -4,7 +4,6 @@ import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.ShardSettings;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;

@@ -9,8 +9,8 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Expands a fresh random seed into pads with AES-256-CTR. The keys cannot reproduce a pad.
- * Not thread-safe.
+ * Expands a fresh random seed into pads with AES-256-CTR. The keys cannot reproduce a pad. Not
+ * thread-safe.
  */
 public final class PadGenerator {
   private static final int SEED_BYTES = 32;

@@ -204,6 +204,14 @@ public final class SimulatedStorageNode implements SimulatedNode {
         : response;
   }
 
+  /** Bypasses {@link #setReadFailure}, which changes no stored byte. */
+  byte @Nullable [] findShare(Label label) {
+    disk.setReadFailure(false);
+    Response.Reply reply = getImmediateReply(new Request.Get(List.of(label)));
+    disk.setReadFailure(failsReads);
+    return reply instanceof Response.Shares shares ? shares.shares().getFirst() : null;
+  }
+
   public boolean isLowOnSpace() {
     return getImmediateReply(new Request.Probe()).state().lowSpace();
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,11 +30,8 @@ class BoundedWorkTest {
   /** Between the two sizes a square root grows 2.8-fold, or 4-fold with its rounding. */
   private static final double MAX_GROWTH = 5;
 
-  /** The total for a fixed number of operations or seconds may grow like the square root. */
+  /** The total of a phase may grow like the square root. */
   private static final double MAX_TOTAL_GROWTH = Math.sqrt(8);
-
-  /** A takeover refills the cache and a repair rewrites arrays, which both grow with the shard. */
-  private static final double MAX_TOTAL_GROWTH_OF_BULK_WORK = 1.3 * 8;
 
   /** Fewer steps take under a millisecond, and their samples are too few to compare. */
   private static final int NEGLIGIBLE_STEPS = LARGE_RECORD_COUNT / 8;
@@ -63,50 +61,48 @@ class BoundedWorkTest {
         "%s: %,d and %,d steps; longest task %,d and %,d%n",
         phase, small.totalSteps, large.totalSteps, small.maxTaskSteps, large.maxTaskSteps);
 
-    assertThat(findGrowingMethods(phase)).as("steps in one task that grow").isEmpty();
-    assertThat(doesLongestTaskGrow(phase)).as("the longest task grows").isFalse();
-    assertThat(doesTotalGrow(phase)).as("the total grows").isFalse();
+    assertThat(findGrowingMethods(phase, work -> work.maxStepsByMethod))
+        .as("steps in one task that grow")
+        .isEmpty();
+    assertThat(exceedsGrowth(small.maxTaskSteps, large.maxTaskSteps))
+        .as("the longest task grows")
+        .isFalse();
+    assertThat((double) large.totalSteps).isLessThan(MAX_TOTAL_GROWTH * small.totalSteps);
+  }
+
+  /** The other phases have full backups or jobs, whose short tasks cover the whole shard. */
+  @Test
+  void noMethodOfAnIdleShardGrowsInTotal() {
+    assertThat(findGrowingMethods(Phase.IDLE, work -> work.totalStepsByMethod)).isEmpty();
   }
 
   @Test
   void oneScanOfTheRecordsIsFound() {
-    assertThat(findGrowingMethods(Phase.IDLE_WITH_SCAN)).isNotEmpty();
-    assertThat(doesLongestTaskGrow(Phase.IDLE_WITH_SCAN)).isTrue();
+    assertThat(findGrowingMethods(Phase.IDLE_WITH_SCAN, work -> work.maxStepsByMethod))
+        .isNotEmpty();
   }
 
   @Test
-  void scanInShortTasksIsFoundByTheTotal() {
-    assertThat(findGrowingMethods(Phase.IDLE_WITH_SLICED_SCAN)).isEmpty();
-    assertThat(doesTotalGrow(Phase.IDLE_WITH_SLICED_SCAN)).isTrue();
+  void scanInShortTasksIsFoundOnlyByTheTotals() {
+    Phase phase = Phase.IDLE_WITH_SLICED_SCAN;
+    assertThat(findGrowingMethods(phase, work -> work.maxStepsByMethod)).isEmpty();
+    assertThat(findGrowingMethods(phase, work -> work.totalStepsByMethod)).isNotEmpty();
   }
 
-  private static boolean doesLongestTaskGrow(Phase phase) {
-    return exceedsGrowth(
-        smallWork.get(phase).maxTaskSteps, largeWork.get(phase).maxTaskSteps, MAX_GROWTH);
-  }
-
-  private static boolean doesTotalGrow(Phase phase) {
-    boolean isBulkWork = phase == Phase.TAKEOVER || phase == Phase.REPAIR;
-    return exceedsGrowth(
-        smallWork.get(phase).totalSteps,
-        largeWork.get(phase).totalSteps,
-        isBulkWork ? MAX_TOTAL_GROWTH_OF_BULK_WORK : MAX_TOTAL_GROWTH);
-  }
-
-  private static boolean exceedsGrowth(long smallSteps, long largeSteps, double maxGrowth) {
-    return largeSteps > maxGrowth * smallSteps && largeSteps > NEGLIGIBLE_STEPS;
+  private static boolean exceedsGrowth(long smallSteps, long largeSteps) {
+    return largeSteps > MAX_GROWTH * smallSteps && largeSteps > NEGLIGIBLE_STEPS;
   }
 
   /** Returns the steps at both sizes, by method. */
-  private static Map<String, List<Long>> findGrowingMethods(Phase phase) {
+  private static Map<String, List<Long>> findGrowingMethods(
+      Phase phase, Function<Work, Map<String, Long>> selectSteps) {
     var growingMethods = new TreeMap<String, List<Long>>();
-    largeWork
-        .get(phase)
-        .maxStepsByMethod
+    selectSteps
+        .apply(largeWork.get(phase))
         .forEach(
             (method, largeSteps) -> {
-              long smallSteps = smallWork.get(phase).maxStepsByMethod.getOrDefault(method, 0L);
-              if (exceedsGrowth(smallSteps, largeSteps, MAX_GROWTH)) {
+              long smallSteps = selectSteps.apply(smallWork.get(phase)).getOrDefault(method, 0L);
+              if (exceedsGrowth(smallSteps, largeSteps)) {
                 growingMethods.put(method, List.of(smallSteps, largeSteps));
               }
             });
@@ -130,8 +126,7 @@ class BoundedWorkTest {
   }
 
   @SuppressWarnings("unchecked") // WorkMeter has written this type.
-  private static Map<Phase, Work> waitForResult(Process process, Path resultFile)
-      throws Exception {
+  private static Map<Phase, Work> waitForResult(Process process, Path resultFile) throws Exception {
     String output = process.inputReader().readAllAsString();
     assertThat(process.waitFor()).as(output).isZero();
     try (var input = new ObjectInputStream(Files.newInputStream(resultFile))) {

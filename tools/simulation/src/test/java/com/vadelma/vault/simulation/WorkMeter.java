@@ -74,6 +74,7 @@ final class WorkMeter implements Scheduler, ReplicatedLog {
     /** By innermost method of the product, its most steps in one task. */
     final TreeMap<String, Long> maxStepsByMethod = new TreeMap<>();
 
+    final TreeMap<String, Long> totalStepsByMethod = new TreeMap<>();
     long maxTaskSteps;
     long totalSteps;
 
@@ -82,7 +83,10 @@ final class WorkMeter implements Scheduler, ReplicatedLog {
       stacks.forEach(
           stack -> stepsByMethod.merge(findMethod(stack), (long) SAMPLING_PERIOD, Long::sum));
       stepsByMethod.forEach(
-          (method, stepCount) -> maxStepsByMethod.merge(method, stepCount, Math::max));
+          (method, stepCount) -> {
+            maxStepsByMethod.merge(method, stepCount, Math::max);
+            totalStepsByMethod.merge(method, stepCount, Long::sum);
+          });
       long taskSteps = (long) SAMPLING_PERIOD * stacks.size();
       maxTaskSteps = Math.max(maxTaskSteps, taskSteps);
       totalSteps += taskSteps;

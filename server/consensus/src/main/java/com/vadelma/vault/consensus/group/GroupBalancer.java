@@ -161,7 +161,8 @@ final class GroupBalancer {
             .or(
                 () ->
                     !isDraining && isMembershipCurrent
-                        ? findPlannedHandover(desired, reports)
+                        ? findPreferredSuccessor(desired, reports)
+                            .map(peer -> new Handover(peer, PLACEMENT))
                         : Optional.empty());
     if (handover.isPresent()) {
       // A gateway that is stopping cannot wait for other shards' moves.
@@ -191,13 +192,6 @@ final class GroupBalancer {
       pendingChange = member.changeMembers(members);
     }
     nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
-  }
-
-  private Optional<Handover> findPlannedHandover(
-      List<String> desired, Map<String, PeerReport> reports) {
-    return findPreferredSuccessor(desired, reports)
-        .map(peer -> new Handover(peer, PLACEMENT))
-        .or(() -> findFasterSuccessor(reports).map(peer -> new Handover(peer, SLOWER)));
   }
 
   private List<String> getSelectedMembers() {

@@ -189,6 +189,18 @@ public final class ShardSplitter implements AutoCloseable {
     }
   }
 
+  /** Returns whether every gateway that is not drained answers. */
+  private boolean areAllGatewaysReachable() throws InterruptedException {
+    for (String gateway : membership.get().listUndrainedNames()) {
+      try {
+        var _ = router.callGateway(gateway, GatewayStatus.FETCH, true).get();
+      } catch (ExecutionException e) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private void advanceSplit(ShardMap map) throws InterruptedException {
     if (map.startedShardCount() < map.countShards()) {
       // An update throws unless its result is backed up. No record may move before that, because a

@@ -1,7 +1,6 @@
 package com.vadelma.vault.migration.directory;
 
 import com.vadelma.vault.directory.Handover;
-import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Ownership;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
@@ -43,9 +42,6 @@ public final class Directory {
 
   /** A shard that no split has changed writes this version, which release 0.2.0 reads. */
   private static final byte UNSPLIT_FORMAT_VERSION = 2;
-
-  /** About the bytes of a record or an idempotency key in a snapshot. A slot takes fewer. */
-  private static final int SNAPSHOT_BYTES_PER_ROW = 32;
 
   private final int pageCapacity;
   private final PageTable pages;

@@ -4,7 +4,6 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.RandomAccess;
-import org.jspecify.annotations.Nullable;
 
 /** The extents of one kind, in the order of their numbers. Only the directory changes it. */
 public final class ExtentList extends AbstractList<Extent> implements RandomAccess {

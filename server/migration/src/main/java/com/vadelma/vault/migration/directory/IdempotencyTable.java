@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +28,6 @@ final class IdempotencyTable {
   /** Exceeds the time from a write's start to its deadline. */
   private static final long GRACE_MILLIS = 270_000;
 
-  /** Exceeds the advance of the directory's clock between a proposal and its application. */
-  private static final long PROPOSAL_MARGIN_MILLIS = 60_000;
-
   private static final Status[] STATUSES = Status.values();
 
   private final ArrayDeque<Generation> generations = new ArrayDeque<>();
@@ -44,12 +40,9 @@ final class IdempotencyTable {
 
   /** Returns the answer to a repeated key, or null if the key is new. */
   @Nullable Result findResult(IdempotencyKey key, long clockMillis) {
-    return findResult(key, generation -> !generation.hasExpired(clockMillis));
-  }
-
-  private @Nullable Result findResult(IdempotencyKey key, Predicate<Generation> filter) {
     for (Generation generation : generations.reversed()) {
-      Row row = filter.test(generation) ? generation.rows().get(key.high(), key.low()) : null;
+      Row row =
+          generation.hasExpired(clockMillis) ? null : generation.rows().get(key.high(), key.low());
       if (row != null) {
         return row.first() == (key.fingerprint() | 1)
             ? new Result(STATUSES[row.small()], row.second(), true)

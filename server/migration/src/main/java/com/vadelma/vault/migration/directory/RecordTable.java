@@ -3,7 +3,6 @@ package com.vadelma.vault.migration.directory;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Snapshot;
-import com.vadelma.vault.directory.TableSlice;
 import com.vadelma.vault.migration.directory.CompactTable.Row;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +32,6 @@ public final class RecordTable {
 
   /** The large stores in progress, by version. The leader's queue limit bounds them. */
   private final Map<Long, StagedStore> stagedStores = new LinkedHashMap<>();
-
 
   private record StagedStore(RecordTag tag, int indexLimit) {}
 

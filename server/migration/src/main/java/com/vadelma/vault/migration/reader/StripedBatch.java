@@ -1,11 +1,7 @@
 package com.vadelma.vault.migration.reader;
 
 import com.vadelma.vault.protocol.Label;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The labels of one batch of shares at one provider, and of its parity. The shares fill the rows in
