@@ -151,6 +151,12 @@ class OpenApiTest {
     assertResponse(
         200, batch.withBody(Json.toBytes(Map.of("ids", List.of("openapi", "openapi-absent")))));
     assertResponse(400, batch);
+    assertResponse(200, store.withHeader("Vadelma-Index-Keys", "\"openapi\""));
+    assertResponse(200, batch.withBody(Json.toBytes(Map.of("ids", List.of("openapi")))));
+    ApiRequest query = ApiRequest.of("POST", "/v1/query");
+    assertResponse(200, query.withBody(Json.toBytes(Map.of("index_key", "openapi", "limit", 1))));
+    assertResponse(200, query.withBody(Json.toBytes(Map.of("index_key", "openapi"))));
+    assertResponse(400, query);
     assertResponse(204, ApiRequest.of("DELETE", RECORD));
   }
 
