@@ -1,6 +1,7 @@
 package com.vadelma.vault.acceptance;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.common.ChecksummedFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
@@ -11,6 +12,7 @@ import com.vadelma.vault.deployment.SettingsOverrides;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -34,6 +36,12 @@ final class StoredDataFixture {
   static final String UNPAUSED_NODE_NAME = "p0-n2";
 
   static final Set<String> DELETED_IDS = Set.of(DELETED_ID, FALLBACK_DELETE_ID);
+
+  static final String INDEX_KEY = "ward=7";
+
+  /** The last store of each record had these options, from the archive of release 0.5.0 on. */
+  static final WriteOptions WRITE_OPTIONS =
+      WriteOptions.UNCONDITIONAL.withMediaType("text/x-fixture").withIndexKeys(List.of(INDEX_KEY));
 
   /** The archives of releases 0.1.0 to 0.4.0 were written with 31 MiB. */
   private static final long PROVIDER_CAPACITY_MIB = 1024;

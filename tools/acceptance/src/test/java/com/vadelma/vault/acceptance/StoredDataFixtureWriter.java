@@ -39,7 +39,7 @@ class StoredDataFixtureWriter {
     Path directory = TestCluster.createDirectory();
     ObjectNode etags = Json.MAPPER.createObjectNode();
     try (var cluster = TestCluster.start(directory, options)) {
-      cluster.client.put(StoredDataFixture.DELETED_ID, new byte[100]);
+      cluster.client.put(StoredDataFixture.DELETED_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
       cluster.storeRecords(StoredDataFixture.generateRecords());
       storeEveryThirdRecord(cluster, 2, etags);
       cluster.client.delete(StoredDataFixture.DELETED_ID);
@@ -51,7 +51,7 @@ class StoredDataFixtureWriter {
       cluster.runCli("keys", "rotate").assertSuccess();
       KeyRotationTest.activateKeys(cluster, "g0").assertSuccess();
       storeEveryThirdRecord(cluster, 0, etags);
-      cluster.client.put(StoredDataFixture.FALLBACK_DELETE_ID, new byte[100]);
+      cluster.client.put(StoredDataFixture.FALLBACK_DELETE_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
 
       storeEveryThirdRecord(cluster, 1, etags);
       ClusterReport report =
@@ -76,7 +76,8 @@ class StoredDataFixtureWriter {
     var records = List.copyOf(StoredDataFixture.generateRecords().entrySet());
     for (int index = firstIndex; index < records.size(); index += 3) {
       String id = records.get(index).getKey();
-      etags.put(id, cluster.client.put(id, records.get(index).getValue()).etag());
+      byte[] body = records.get(index).getValue();
+      etags.put(id, cluster.client.put(id, body, StoredDataFixture.WRITE_OPTIONS).etag());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.vadelma.vault.acceptance.InProcessCluster.Format;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
@@ -34,13 +35,14 @@ class StoredDataTest {
   @MethodSource("listArchives")
   void archivedClusterServesEveryRecordAndAcceptsNewOnes(Path archive) throws Exception {
     try (var cluster = InProcessCluster.openFixture(archive)) {
-      if (cluster.nodes.getDeployment().needsConversion()) {
+      boolean isPaged = cluster.nodes.getDeployment().needsConversion();
+      if (isPaged) {
         var pagedExtents = cluster.listExtents(Format.PAGES);
         assertThatThrownBy(cluster::startGateways).hasMessageContaining("vadelma upgrade convert");
         cluster.convertCluster(InProcessCluster.OPTIONS);
         assertThat(cluster.listExtents(Format.PAGES)).isNotEmpty().isEqualTo(pagedExtents);
       }
-      checkCluster(cluster);
+      checkCluster(cluster, isPaged);
     }
   }
 
@@ -48,6 +50,7 @@ class StoredDataTest {
   @MethodSource("listArchives")
   void archivedBackupRestoresEveryRecordAndDelete(Path archive) throws IOException {
     try (var cluster = InProcessCluster.openFixture(archive)) {
+      boolean isPaged = cluster.nodes.getDeployment().needsConversion();
       cluster.deleteGatewayDisks();
       // Without UNPAUSED_NODE_NAME, only the fallback batch holds the last delete.
       cluster.stopProvider(StoredDataFixture.UNPAUSED_NODE_NAME);
@@ -63,7 +66,7 @@ class StoredDataTest {
             .extracting(Handover::child)
             .containsExactly(1);
       }
-      checkCluster(cluster);
+      checkCluster(cluster, isPaged);
     }
   }
 
@@ -86,10 +89,17 @@ class StoredDataTest {
     }
   }
 
-  private static void checkCluster(InProcessCluster cluster) throws IOException {
+  private static void checkCluster(InProcessCluster cluster, boolean wasPaged) throws IOException {
     VaultClient client = cluster.startGateways();
     cluster.waitUntilPagedExtentsAreDeleted();
     InProcessCluster.assertFixtureRecords(client, cluster.getDirectory());
+    if (!wasPaged) {
+      var indexed = client.query(StoredDataFixture.INDEX_KEY);
+      assertThat(indexed).containsOnlyKeys(StoredDataFixture.generateRecords().keySet());
+      assertThat(indexed.values())
+          .extracting(StoredRecord::mediaType)
+          .containsOnly(StoredDataFixture.WRITE_OPTIONS.mediaType());
+    }
     Map<String, byte[]> updates = TestCluster.generateRecords("Patient", 50, 700, 5);
     TestCluster.runForEachId(updates.keySet(), id -> client.putAsync(id, updates.get(id)));
     updates.forEach(
