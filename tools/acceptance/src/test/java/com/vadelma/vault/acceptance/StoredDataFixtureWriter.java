@@ -39,7 +39,8 @@ class StoredDataFixtureWriter {
     Path directory = TestCluster.createDirectory();
     ObjectNode etags = Json.MAPPER.createObjectNode();
     try (var cluster = TestCluster.start(directory, options)) {
-      cluster.client.put(StoredDataFixture.DELETED_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
+      cluster.client.put(
+          StoredDataFixture.DELETED_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
       cluster.storeRecords(StoredDataFixture.generateRecords());
       storeEveryThirdRecord(cluster, 2, etags);
       cluster.client.delete(StoredDataFixture.DELETED_ID);
@@ -51,7 +52,8 @@ class StoredDataFixtureWriter {
       cluster.runCli("keys", "rotate").assertSuccess();
       KeyRotationTest.activateKeys(cluster, "g0").assertSuccess();
       storeEveryThirdRecord(cluster, 0, etags);
-      cluster.client.put(StoredDataFixture.FALLBACK_DELETE_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
+      cluster.client.put(
+          StoredDataFixture.FALLBACK_DELETE_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
 
       storeEveryThirdRecord(cluster, 1, etags);
       ClusterReport report =
