@@ -30,8 +30,8 @@ import javax.net.ssl.TrustManager;
 final class CopiedCertificate implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 20_000;
 
-  /** A Raft frame: version 2, type STATUS, shard 0, no payload. */
-  private static final byte[] STATUS_FRAME = {2, 2, 0, 0, 0, 0, 0, 0, 0, 0};
+  /** A Raft frame: version 3, type STATUS, shard 0, no payload. */
+  private static final byte[] STATUS_FRAME = {3, 2, 0, 0, 0, 0, 0, 0, 0, 0};
 
   private final EventLoopGroup loops = EventLoops.createGroup("copied-certificate", 1);
   private final Membership membership;
