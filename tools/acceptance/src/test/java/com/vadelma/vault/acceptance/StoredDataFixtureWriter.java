@@ -24,10 +24,12 @@ import org.junit.jupiter.api.Test;
  */
 class StoredDataFixtureWriter {
   /**
-   * Stores the records under two key generations and kills the cluster, so that the last ones are
-   * only in the write-ahead log. Extents have three copies at provider 3, and stripes at the
-   * others. The providers also hold a backup of the credentials, and the shard has been split. Pads
-   * are seeds, which keeps the archive small.
+   * Stores the records and kills the cluster, so that the last ones are only in the write-ahead
+   * log. Extents have three copies at provider 0, which closes the shard, and stripes at the
+   * others. The providers also hold a backup of the credentials, and a key generation is pending.
+   *
+   * <p>The smallest closing arrays are 24 MB of random bytes. So pads are seeds, the shard is not
+   * split, and no new key is activated, which would write those arrays again.
    */
   @Test
   void writeFixture() throws IOException {
@@ -35,7 +37,7 @@ class StoredDataFixtureWriter {
         StoredDataFixture.createOptions()
             .setShardCount(1)
             .overrideSettings(new SettingsOverrides(Map.of("pad_format", "seed")))
-            .setTopologyEditor(StoredDataFixtureWriter::putLastProviderOnThreeMachines);
+            .setTopologyEditor(StoredDataFixtureWriter::putFirstProviderOnThreeMachines);
     Path directory = TestCluster.createDirectory();
     ObjectNode etags = Json.MAPPER.createObjectNode();
     try (var cluster = TestCluster.start(directory, options)) {
@@ -48,9 +50,7 @@ class StoredDataFixtureWriter {
           .runCli(
               "credentials", "issue", "lab", "--rights=read,export", "--rate=9", "--expires=90d")
           .assertSuccess();
-      cluster.runCli("shards", "split", "--to=2", "--wait=120").assertSuccess();
       cluster.runCli("keys", "rotate").assertSuccess();
-      KeyRotationTest.activateKeys(cluster, "g0").assertSuccess();
       storeEveryThirdRecord(cluster, 0, etags);
       cluster.client.put(
           StoredDataFixture.FALLBACK_DELETE_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
@@ -66,7 +66,7 @@ class StoredDataFixtureWriter {
 
       assertThat(report.providers())
           .extracting(ClusterReport.ProviderReport::layout)
-          .containsExactly("4+2", "4+2", "4+2", "3 copies");
+          .containsExactly("3 copies", "4+2", "4+2", "4+2");
       assertThat(report.shards()).allMatch(shard -> shard.stripedExtents() > 0);
       StoredDataFixture.writeEtags(directory, etags);
       StoredDataFixture.writeArchive(
@@ -83,8 +83,8 @@ class StoredDataFixtureWriter {
     }
   }
 
-  private static Topology putLastProviderOnThreeMachines(Topology topology) {
-    String json = Json.toText(topology).replaceAll("(\"machine\":\"p3-n)[3-5]", "$12");
+  private static Topology putFirstProviderOnThreeMachines(Topology topology) {
+    String json = Json.toText(topology).replaceAll("(\"machine\":\"p0-n)[3-5]", "$12");
     return Json.fromBytes(json.getBytes(StandardCharsets.UTF_8), Topology.class);
   }
 
