@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -245,6 +246,17 @@ public final class VaultClient implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Returns a function from an id to its present shard, so that bulk work can keep a queue for
+   * each. The function gives -1 if the credential gets no routing key, and does not follow later
+   * splits.
+   */
+  public ToIntFunction<String> fetchShardFunction() {
+    Router snapshot = new Router(transport.gateways, 1);
+    snapshot.updateLeaders(call(ApiRequest.of("GET", "/v1/routing")).parseJson());
+    return snapshot::findShard;
   }
 
   public List<URI> getGatewayUrls() {

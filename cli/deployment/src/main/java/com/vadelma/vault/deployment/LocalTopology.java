@@ -12,6 +12,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,13 @@ public final class LocalTopology {
   private static final int MAX_COUNT = 250;
   private static final int PORTS_PER_GATEWAY = 3;
   private static final int POSTGRESQL_PORT = 5432;
+
+  /**
+   * Without a network, the wait for a round is most of a request's time. A delay below this one
+   * adds more cover than it saves; see journal/segment-reuse.md.
+   */
+  private static final SettingsOverrides LOOPBACK_SETTINGS =
+      new SettingsOverrides(Map.of("round_delay_micros", 5000));
 
   private LocalTopology() {}
 
@@ -99,7 +107,7 @@ public final class LocalTopology {
     for (int index = 0; index < workerCount; index++) {
       gateways.add(createWorker("w" + index, nextPort++));
     }
-    var topology = new Topology(null, null, null, null, null, null, gateways, nodes);
+    var topology = new Topology(null, null, null, null, LOOPBACK_SETTINGS, null, gateways, nodes);
     return options.topologyEditor.apply(applyOptions(topology, options));
   }
 

@@ -69,6 +69,16 @@ class EngineSettingsTest {
   }
 
   @Test
+  void localClusterHasAShorterRoundDelayUnlessItIsSet() throws IOException {
+    assertThat(readRoundDelayMicros(createOptions(Map.of()))).isEqualTo(5000);
+    assertThat(readRoundDelayMicros(createOptions(Map.of("round_delay_micros", 7000)))).isEqualTo(7000);
+  }
+
+  private static int readRoundDelayMicros(LocalClusterOptions options) throws IOException {
+    return LocalTopology.createTopology(options).resolveSettings().toSettings().roundDelayMicros();
+  }
+
+  @Test
   void removedSettingsAreNamedAndHaveNoEffect() throws IOException {
     Deployment deployment = createDeployment(Map.of("space_factor", 3, "data_pieces", 4));
     Path file = deployment.getTopologyFile();

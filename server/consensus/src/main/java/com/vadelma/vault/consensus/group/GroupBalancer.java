@@ -120,12 +120,15 @@ final class GroupBalancer {
         }
         return;
       }
-      successors.recordLeaderTick(state.term());
+      boolean isReady = member.isLeaderReady();
+      if (isReady) {
+        successors.recordLeaderTick(state.term());
+      }
       updateReadyPeers(state, reports);
       selector.updateSelection(state, reports, listPossibleTargets());
       successors.selectSuccessor(listSuccessorCandidates(reports));
       if (pendingChange.isDone()
-          && member.isLeaderReady()
+          && isReady
           && !(isDraining && successors.delaysDrain())
           && state.isConfigurationStable()
           && System.nanoTime() - nextChangeNanos > 0) {
@@ -151,7 +154,7 @@ final class GroupBalancer {
                 () ->
                     selector
                         .findTarget()
-                        .filter(peer -> selector.isUrgent() || canServeAtOnce(reports, peer))
+                        .filter(peer -> mayMoveToFasterMember(reports, peer))
                         .map(peer -> new Handover(peer, SLOWER)))
             .or(
                 () ->
@@ -192,6 +195,13 @@ final class GroupBalancer {
       pendingChange = member.changeMembers(members);
     }
     nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  /** A refill's own traffic makes its leader slow, and a cold member would start it again. */
+  private boolean mayMoveToFasterMember(Map<String, PeerReport> reports, String peer) {
+    return selector.isUrgent()
+        ? !successors.isRefilling() || selector.hasFault() || isWarm(reports, peer)
+        : canServeAtOnce(reports, peer);
   }
 
   private List<String> getSelectedMembers() {

@@ -217,6 +217,7 @@ final class TestCluster implements AutoCloseable {
 
     volatile ConsensusServer server;
     volatile Duration loadDelay = Duration.ZERO;
+    volatile boolean isWarm = true;
     volatile boolean mayLead = true;
     volatile boolean isDiskFull;
     volatile Set<String> unroutableGateways = Set.of();
@@ -320,7 +321,9 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public LogStateMachine openReplica(int shard) {
-      replicas.put(shard, new ListStateMachine(loadDelay));
+      var replica = new ListStateMachine(loadDelay);
+      replica.warmCondition = () -> isWarm;
+      replicas.put(shard, replica);
       return replicas.get(shard);
     }
 

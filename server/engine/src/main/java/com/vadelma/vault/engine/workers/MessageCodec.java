@@ -78,7 +78,8 @@ final class MessageCodec {
         writeConfiguration(output, report.configuration())
             .writeInt(report.jobCount())
             .writeLong(report.otherSlotCount())
-            .writeDouble(report.slotsPerSecond());
+            .writeDouble(report.slotsPerSecond())
+            .writeLong(report.threadDelayNanos());
         writeList(
             output,
             report.progress(),
@@ -120,6 +121,7 @@ final class MessageCodec {
               input.readInt(),
               input.readLong(),
               input.readDouble(),
+              input.readLong(),
               readList(input, () -> new Message.Progress(input.readLong(), input.readBoolean())));
       default -> throw new IllegalArgumentException("message type " + type + " is unknown");
     };
@@ -146,10 +148,11 @@ final class MessageCodec {
   private static void writeReceipt(ByteBuf output, WriteReceipt receipt) {
     writeLayout(output.writeInt(receipt.provider()), receipt.layout());
     writeLongs(output, receipt.incarnations());
+    output.writeInt(receipt.slowColumns());
   }
 
   private static WriteReceipt readReceipt(ByteBuf input) {
-    return new WriteReceipt(input.readInt(), readLayout(input), readLongs(input));
+    return new WriteReceipt(input.readInt(), readLayout(input), readLongs(input), input.readInt());
   }
 
   static void writeLayout(ByteBuf output, Layout layout) {

@@ -55,10 +55,10 @@ final class QueryCall extends SearchCall {
         QueryCall::parseQuery,
         query ->
             runQuery(
-                query.indexKey(),
+                List.of(query.indexKey()),
                 query.limit(),
                 query.cursor(),
-                _ -> true,
+                (_, callback) -> callback.accept(true),
                 exchange,
                 (records, cursor) -> sendPage(records, cursor, exchange)));
   }
@@ -103,6 +103,7 @@ final class QueryCall extends SearchCall {
   private static String checkKey(String indexKey) {
     try {
       IndexKeys.checkKey(indexKey);
+      IndexKeys.checkNotDerived(indexKey);
       return indexKey;
     } catch (IllegalArgumentException e) {
       throw new ProblemException(

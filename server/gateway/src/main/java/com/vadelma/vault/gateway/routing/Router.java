@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.routing;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
@@ -104,6 +105,11 @@ public final class Router implements PeerCaller {
     return shard < map.settledShardCount() || servingTerms[shard] > 0
         ? shard
         : map.getChild(shard).parent();
+  }
+
+  /** Thread-safe. */
+  public Membership getMembership() {
+    return environment.membership().get();
   }
 
   ShardMap getShardMap() {
