@@ -164,11 +164,13 @@ final class Cleaner {
             || deadBytes > liveBytes + (long) TOLERATED_DEAD_SEGMENTS * segmentBytes;
     return sealed.stream()
         .filter(Segment::isReadable)
-        .filter(
-            segment ->
-                segment.isDamaged
-                    || (needsSpace && computeUtilization(segment) < MAX_COMPACTED_UTILIZATION))
+        .filter(segment -> segment.isDamaged || (needsSpace && isWorthCompacting(segment)))
         .min(Comparator.comparingDouble(Cleaner::computeUtilization));
+  }
+
+  /** Returns whether {@code segment} is compacted when the node needs space. */
+  static boolean isWorthCompacting(Segment segment) {
+    return computeUtilization(segment) < MAX_COMPACTED_UTILIZATION;
   }
 
   /**

@@ -92,7 +92,7 @@ final class SegmentPool implements Closeable {
     return usedBytes;
   }
 
-  /** Returns the space beyond the reserve. Dead bytes do not count until they are freed. */
+  /** Returns the space beyond the reserve, with the dead bytes that compaction can free. */
   long getSpareBytes() {
     return spareBytes;
   }
@@ -244,6 +244,7 @@ final class SegmentPool implements Closeable {
     long totalFileBytes = 0;
     long unwrittenBytes = pendingFileBytes;
     long recyclableBytes = 0;
+    long reclaimableBytes = 0;
     int smallFileCount = 0;
     var freeCounts = new Int2IntArrayMap();
     for (Segment segment : segments) {
@@ -259,6 +260,8 @@ final class SegmentPool implements Closeable {
       } else if (segment.state == Segment.State.FREE) {
         recyclableBytes += getRecyclableBytes(segment);
         freeCounts.mergeInt(getRecyclableBytes(segment), 1, Integer::sum);
+      } else if (segment.isReadable() && Cleaner.isWorthCompacting(segment)) {
+        reclaimableBytes += fileBytes - segment.getLiveBytes();
       }
     }
     for (int fileBytes : settings.listFileSizes()) {
@@ -268,13 +271,13 @@ final class SegmentPool implements Closeable {
     long freeBytes = Math.min(settings.capacityBytes() - totalFileBytes, usableBytes);
     growthBytes = Math.clamp(freeBytes - unwrittenBytes, 0, Long.MAX_VALUE / 2);
     availableBytes = growthBytes + recyclableBytes;
-    publishSpace(liveBytes);
+    publishSpace(liveBytes, reclaimableBytes);
   }
 
-  private void publishSpace(long liveBytes) {
+  private void publishSpace(long liveBytes, long reclaimableBytes) {
     long reserveBytes = computeReserveBytes(liveBytes);
     usedBytes = liveBytes;
-    spareBytes = Math.max(0, availableBytes - reserveBytes);
+    spareBytes = Math.max(0, availableBytes + reclaimableBytes - reserveBytes);
     // One segment of hysteresis keeps the state from changing with every file.
     boolean isLow = availableBytes < reserveBytes + (isLowOnSpace ? settings.segmentBytes() : 0);
     needsCompaction = isLow || availableBytes < COMPACTION_RESERVE_FACTOR * reserveBytes;

@@ -32,7 +32,6 @@ class SegmentReuseTest {
               0,
               ERASURE_TIMEOUT,
               1 << 20,
-              1 << 20,
               CommitSchedule.IMMEDIATE));
 
   @Test

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -159,6 +160,32 @@ class SpaceReclamationTest {
     }
     assertThat(state.spareBytes()).isZero();
     assertThat((double) node.disk.getUsedBytes() / capacityBytes).isBetween(0.92, 0.95);
+  }
+
+  /** Dead bytes stay below live bytes, so the idle node compacts nothing. */
+  @Test
+  void bytesThatCompactionCanFreeAreSpareAndCanBeFilled() {
+    long capacityBytes = 400L * SEGMENT_BYTES;
+    var node = new TestNode(TestNode.createSettings(SEGMENT_BYTES, capacityBytes));
+    var extents = new ArrayList<Label>();
+    while (node.disk.getUsedBytes() < 0.7 * capacityBytes) {
+      extents.add(createLabel(random));
+      node.call(createPut(random, extents.getLast(), 11));
+    }
+    IntStream.range(0, extents.size())
+        .filter(index -> index % 5 < 2)
+        .forEach(index -> node.deleteExtent(extents.get(index)));
+    node.advanceTime(Duration.ofSeconds(1));
+
+    Response.NodeState state = node.call(new Request.Probe()).state();
+    long promisedBytes = state.usedBytes() + state.spareBytes();
+    assertThat(promisedBytes).isBetween(capacityBytes * 8 / 10, capacityBytes);
+    while (state.usedBytes() < 0.9 * promisedBytes) {
+      Response.Reply reply = node.call(createPut(random, createLabel(random), 11));
+      assertThat(reply).isInstanceOf(Response.Done.class);
+      state = reply.state();
+      node.advanceTime(Duration.ofMillis(100));
+    }
   }
 
   @Test
