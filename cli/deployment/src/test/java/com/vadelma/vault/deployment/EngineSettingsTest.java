@@ -71,7 +71,8 @@ class EngineSettingsTest {
   @Test
   void localClusterHasAShorterRoundDelayUnlessItIsSet() throws IOException {
     assertThat(readRoundDelayMicros(createOptions(Map.of()))).isEqualTo(5000);
-    assertThat(readRoundDelayMicros(createOptions(Map.of("round_delay_micros", 7000)))).isEqualTo(7000);
+    assertThat(readRoundDelayMicros(createOptions(Map.of("round_delay_micros", 7000))))
+        .isEqualTo(7000);
   }
 
   private static int readRoundDelayMicros(LocalClusterOptions options) throws IOException {

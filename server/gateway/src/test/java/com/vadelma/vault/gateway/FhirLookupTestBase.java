@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import java.io.IOException;
 import java.net.URI;

@@ -175,8 +175,7 @@ class FhirClientTest {
   @Test
   void searchAndConditionalCreateByNameGetAnOperationOutcome() {
     assertThatThrownBy(() -> client.search().byUrl("Patient?name=a").execute())
-        .hasMessageContaining(
-            "name is not supported")
+        .hasMessageContaining("name is not supported")
         .isInstanceOfSatisfying(
             InvalidRequestException.class,
             failure ->
@@ -192,8 +191,7 @@ class FhirClientTest {
                     .resource(new Patient().setActive(true))
                     .conditionalByUrl("Patient?name=a")
                     .execute())
-        .hasMessageContaining(
-            "identifier=system|value");
+        .hasMessageContaining("identifier=system|value");
   }
 
   @Test

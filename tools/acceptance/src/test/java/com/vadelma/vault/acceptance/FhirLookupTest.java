@@ -20,7 +20,6 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.deployment.SettingsOverrides;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,9 +68,7 @@ class FhirLookupTest {
         "'type':'person','actual':true,'member':[{'entity':{'reference':'Patient/hapi'}},"
             + "{'entity':{'reference':'Patient/kept'}}]");
     NpmFhirClientTest.installClients(directory, "chart.js");
-    var options =
-        TestCluster.createOptions()
-            .setShardCount(2);
+    var options = TestCluster.createOptions().setShardCount(2);
     try (var cluster = TestCluster.start(options)) {
       Path file = Files.write(directory.resolve("charts.ndjson"), resources.values());
       cluster.runCli("import", "--id-prefix", "north/", file.toString()).assertSuccess();

@@ -97,9 +97,10 @@ final class StoredDataFixture {
     runTar(
         directory,
         // The dictionary covers a whole provider, so that the copies of an item take no space.
-        "--create --use-compress-program='xz --lzma2=preset=1,dict=128MiB' --sort=name --numeric-owner --owner=0 --group=0 cluster-id etags.json"
-            + " fixed-settings.json admin.token data audit vadelma-secrets authority/keyring"
-            + " bundles/g*/keyring* bundles/g*/credentials.json* bundles/g*/shards.json*",
+        "--create --use-compress-program='xz --lzma2=preset=1,dict=128MiB' --sort=name"
+            + " --numeric-owner --owner=0 --group=0 cluster-id etags.json fixed-settings.json"
+            + " admin.token data audit vadelma-secrets authority/keyring bundles/g*/keyring*"
+            + " bundles/g*/credentials.json* bundles/g*/shards.json*",
         archive);
   }
 

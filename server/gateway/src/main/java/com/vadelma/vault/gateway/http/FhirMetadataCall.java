@@ -6,8 +6,6 @@ import com.vadelma.vault.common.FhirNames;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.fhir.SearchParameters;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Serves the CapabilityStatement, and refuses the FHIR interactions that it does not list. */
 final class FhirMetadataCall extends ApiCall {
@@ -32,10 +30,10 @@ final class FhirMetadataCall extends ApiCall {
     statement.putObject("implementation").put("description", "Vadelma Vault");
     statement.putArray("format").add("json").add(FhirResource.MEDIA_TYPE);
     ObjectNode rest = statement.putArray("rest").addObject().put("mode", "server");
-      rest.put(
-          "documentation",
-          "A search needs _id, or one value of patient, subject or identifier. A conditional write"
-              + " needs exactly identifier=system|value.");
+    rest.put(
+        "documentation",
+        "A search needs _id, or one value of patient, subject or identifier. A conditional write"
+            + " needs exactly identifier=system|value.");
     rest.putArray("interaction")
         .addObject()
         .put("code", "batch")

@@ -248,10 +248,7 @@ class RecordCall extends ApiCall {
 
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
-    ResourceId resourceId =
-        action == Action.STORE
-            ? ResourceId.parseRecordId(id)
-            : null;
+    ResourceId resourceId = action == Action.STORE ? ResourceId.parseRecordId(id) : null;
     if (resourceId == null) {
       routeRequest(body, exchange);
       return;

@@ -37,7 +37,8 @@ public interface Shard extends LogStateMachine {
 
   /**
    * Returns postings, including those of all stores acknowledged before the call. It completes on
-   * the shard thread, and never fails. One that awaits the backup never completes if the leader stops first.
+   * the shard thread, and never fails. One that awaits the backup never completes if the leader
+   * stops first.
    */
   CompletableFuture<PostingListing> listPostings(PostingRequest request);
 
