@@ -59,7 +59,8 @@ class RevocationTest {
       assertThat(gateway.isServedByRaftPort("g1")).isTrue();
       assertThat(gateway.isServedByForwardPort("g1")).isTrue();
       assertThat(gateway.isDeleteAnswered("p1-n0")).isTrue();
-      assertThat(peer.isDeleteAnswered("p0-n0")).isTrue();
+      // Provider nodes accept only gateways, whether or not a peer's certificate is revoked.
+      assertThat(peer.isDeleteAnswered("p0-n0")).isFalse();
       runCertificates("revoke", "g9").assertExitCode(2);
       nodes.killNodes(List.of("g2", "p1-n1"));
       // The Raft port closes a connection that has been idle for 30 s.
