@@ -7,12 +7,14 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.deployment.Topology;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,9 @@ import org.junit.jupiter.api.Test;
  * each release: {@code ./vadelma test -Dtest=StoredDataFixtureWriter}.
  */
 class StoredDataFixtureWriter {
+  /** A tiny shard's eviction period and lag. */
+  private static final int MAX_STEPS_UNTIL_EVICTION = 2048;
+
   /**
    * Stores the records and kills the cluster, so that the last ones are only in the write-ahead
    * log. Extents have three copies at provider 0, which closes the shard, and stripes at the
@@ -41,16 +46,18 @@ class StoredDataFixtureWriter {
     Path directory = TestCluster.createDirectory();
     ObjectNode etags = Json.MAPPER.createObjectNode();
     try (var cluster = TestCluster.start(directory, options)) {
-      cluster.client.put(
-          StoredDataFixture.DELETED_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
-      cluster.storeRecords(StoredDataFixture.generateRecords());
-      storeEveryThirdRecord(cluster, 2, etags);
-      cluster.client.delete(StoredDataFixture.DELETED_ID);
+      // From the first request on, jobs write arrays all the time. So the slow commands come first.
       cluster
           .runCli(
               "credentials", "issue", "lab", "--rights=read,export", "--rate=9", "--expires=90d")
           .assertSuccess();
       cluster.runCli("keys", "rotate").assertSuccess();
+      cluster.client.put(
+          StoredDataFixture.DELETED_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
+      cluster.storeRecords(StoredDataFixture.generateRecords());
+      storeEveryThirdRecord(cluster, 2, etags);
+      cluster.client.delete(StoredDataFixture.DELETED_ID);
+      waitForJobs(cluster);
       storeEveryThirdRecord(cluster, 0, etags);
       cluster.client.put(
           StoredDataFixture.FALLBACK_DELETE_ID, new byte[100], StoredDataFixture.WRITE_OPTIONS);
@@ -60,7 +67,6 @@ class StoredDataFixtureWriter {
           Json.fromBytes(
               cluster.client.call(ApiRequest.of("GET", "/v1/cluster")).getBody(),
               ClusterReport.class);
-      assertThat(cluster.sumMetric("vadelma_finished_jobs_total")).isPositive();
       deleteThroughFallbackBatch(cluster);
       cluster.nodes.killAll();
 
@@ -72,6 +78,13 @@ class StoredDataFixtureWriter {
       StoredDataFixture.writeArchive(
           directory, StoredDataFixture.DIRECTORY.resolve(Release.VERSION + ".tar.xz"));
     }
+  }
+
+  /** Returns when the stored blocks are in arrays. */
+  private static void waitForJobs(TestCluster cluster) throws IOException {
+    String metric = "vadelma_reading_steps_total";
+    double endStepCount = cluster.sumMetric(metric) + MAX_STEPS_UNTIL_EVICTION;
+    assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> cluster.client.get("absent").isEmpty() && cluster.sumMetric(metric) > endStepCount)).isTrue();
   }
 
   private static void storeEveryThirdRecord(TestCluster cluster, int firstIndex, ObjectNode etags) {
