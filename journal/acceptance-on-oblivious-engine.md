@@ -95,7 +95,7 @@ With 320 MiB, stores were refused when the fullest node's files had 111 MiB. Aft
 
 The third attempt shows an open defect, whose cause is calculated and not traced. A node reports dead bytes as neither used nor spare, and keeps as many as it has live bytes. Overwrites therefore look like
 [a lower capacity](bugs/N-stale-growth-allowance.md), and deletes no longer make room. The test's first phases pass with a calculated margin of 3%. A node should count as spare what compaction can free.
-That changes the sizing of the paged engine's sweep, so it waits for that engine's deletion.
+That changes the sizing of the paged engine's sweep, so it [came with that engine's deletion](deleting-the-paged-engine.md#what-the-first-whole-run-found).
 
 ## Existing request logs
 

@@ -36,6 +36,44 @@ The aim of 106,000 is missed. The new engine, its storage and its directory have
 - **That the gateway's tests were neutral.** They ran with the paged engine's single queue. Two that fill the memory budget must now do so as the requesting credential.
 - **That the new engine had the old one's tail.** Two limits of `TailLatencyTest` failed when it was ported. Packet loss has since been fixed; silent nodes are a known issue in the README.
 
+## What the first whole run found
+
+It passed 2,879 tests and failed 13, in 48 minutes and 30,800 CPU seconds, beside other work at a load average of 100 to 150. All fault scenarios passed.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `SharesTest`, 2 | Stores got `disk_full` at nodes of 192 MiB that were not low on space. [Dead bytes were neither used nor spare](acceptance-on-oblivious-engine.md#a-full-provider), and an idle node keeps as many as it has live ones. That is calculated: the shard's estimate needs 138 MiB, so about 30 MiB of dead bytes suffice. | A node counts as spare the dead bytes of the segments that it would compact. Without that, a node of 25 MiB in `SpaceReclamationTest` reports 16 MiB in all. |
+| `RevocationTest`, `MissedRevocationTest`, 3 | Their own Raft frame had the earlier version, so every gateway seemed to refuse them. Only the controls and an expected failure showed that. | The frame has the present version. A provider node must now refuse its peer also before the revocation. |
+| `TopologyTest`, 8 | It edited the example's line for `dummy_ratio`, whose default had changed. | It edits another line. |
+
+The first test of the spare bytes filled a node with puts of 2 KB, and reached only 83% of what the node had reported. Half of each block was padding, which no count foresees. It now uses puts that fill their blocks.
+
+## The fixture of 0.5.0
+
+A shard's smallest closing arrays have about 25,000 slots of random bytes, and jobs replace them all the time while it has requests.
+
+| Recipe, all with seeded pads | Archive |
+| --- | --- |
+| That of 0.4.0: a split, an activated key, and stripes at the closing provider | Over 390 MB; `xz` was stopped |
+| One shard and a pending key, with three copies at the closing provider and a dictionary that covers them | 81 MB |
+| **That, with the slow commands before the first request** | 44 MB |
+
+So no archive of this engine has a split, two key generations in arrays, or full pads. Omitting dummy slots was rejected: the shard would read them as damage.
+
+## Limits on total work
+
+`BoundedWorkTest` compares shards of 25,000 and 200,000 records. The total of a phase may grow 2.8-fold, and its longest task 5-fold.
+
+| Phase | Total steps, in millions | Longest task |
+| --- | --- | --- |
+| 20,000 operations | 54 and 70 | 89,000 and 198,000 |
+| Four idle seconds | 0.18 and 0.28 | 5,000 and 9,000 |
+| A repair | 15 and 20 | 41,000 and 46,000 |
+| A takeover, and then those operations | 78 and 124 | 5.8 and 7.2 million |
+
+The total alone missed its control, a scan of the records in short tasks. A limit on each method's total finds it, but also fails on a full backup and on the planning of a repair's jobs, which cover the shard by design.
+So that limit applies only to the idle shard.
+
 ## Deleted tests
 
 Tests in bold were ported for this change. The others were matched by reading names and cases, and were not run against the old tests' defects.
@@ -69,7 +107,7 @@ Tests in bold were ported for this change. The others were matched by reading na
 | A leader that cannot reach a provider hands over | `ProviderMonitorTest`, `ProviderAccessTest`, cases of `FaultyLeaderTest`, `HealthMonitorTest`, `HoldDownsTest` and `SuccessorTest` | `ProviderProberTest`, `SlowGatewayTest`, `GatewayComparisonTest`, **`SlowGatewayScenariosTest`** |
 | A split loses nothing, and keeps serving | `SplitAvailabilityTest`, `SplitSimulationTest`, `ResultHandoverTest`, `SplitCodecTest` | `SplitTest`, `SplitDamageTest`, `SplitSimulationTest`, `SplitCodecTest` |
 | A split shows no record | `SplitLeakageTest`, `SplitWriteLeakageTest` | `SplitVolumeTest` |
-| Providers cannot link accesses | The tests of the package `leakage`, `LogBatchLeakageTest`, `PoolDelayLeakageTest`, `RoundPlannerTest`, `DeferredSharesTest`, `SortedLabelsTest` | `ObliviousnessSuiteTest`, `LogAndFileChecksTest`, `ExistingLogsTest`, `VolumeTest` |
+| Providers cannot link accesses | The tests of the package `leakage`, `LogBatchLeakageTest`, `PoolDelayLeakageTest`, `RoundPlannerTest`, `DeferredSharesTest`, `SortedLabelsTest` | `ObliviousnessSuiteTest`, `LogAndFileChecksTest`, `ExistingLogsTest`, `VolumeTest`, **`PostgresqlLeakageTest`** |
 | Nor can they by causing faults | `InducedLeakageTest`, `ReadRetryLeakageTest`, `WriteRetryLeakageTest` | `ObliviousnessSuiteTest`, `DamageLeakageTest` |
 | A restored memory image repeats no keystream | `MemoryImageTest` | The engine's `MemoryImageTest` |
 | Code that talks to providers names no record, and the reverse | Cases of `LayeringTest` | **`LayeringTest`**, on the new packages |
@@ -81,10 +119,10 @@ Tests in bold were ported for this change. The others were matched by reading na
 
 ### Not replaced
 
-- `PostgresqlLeakageTest` checked the statements that a server receives. `PostgresqlProviderTest` checks only the stored rows.
+- That a converted FHIR resource is found by a search needed paged gateways to store it. `ConvertedKeysTest` checks the keys, and `check-upgrade` the search.
 - The reader of paged backups is tested on the archives, with silent and forging nodes. It is also tested with one share missing at one provider. Its rules for torn batches, for gaps at all providers and for second histories were tested only in the paged engine's copy of it. `FallbackPadSearchTest` went with that copy.
 - No archive has 8+2 stripes.
-- `BoundedWorkTest` is looser. A method's work may grow 5-fold per 8-fold shard, and the limits on the total and on the longest task are gone, so a scan in short tasks passes.
+- `BoundedWorkTest` allows a square root, where the paged engine's allowed a constant; see [below](#limits-on-total-work).
 - `LayeringTest` no longer keeps the keyring from code that knows records, since that code now encrypts them.
 - No test limits the part of the log that one provider closes, or shows that a refill over a congested link delays no other request.
 - `tools/bench/large-shard` needed small pages, and went with the simulation's `large-shard`, `page-cost` and `directory-cost`.
