@@ -84,7 +84,13 @@ class StoredDataFixtureWriter {
   private static void waitForJobs(TestCluster cluster) throws IOException {
     String metric = "vadelma_reading_steps_total";
     double endStepCount = cluster.sumMetric(metric) + MAX_STEPS_UNTIL_EVICTION;
-    assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> cluster.client.get("absent").isEmpty() && cluster.sumMetric(metric) > endStepCount)).isTrue();
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () ->
+                    cluster.client.get("absent").isEmpty()
+                        && cluster.sumMetric(metric) > endStepCount))
+        .isTrue();
   }
 
   private static void storeEveryThirdRecord(TestCluster cluster, int firstIndex, ObjectNode etags) {
