@@ -29,8 +29,11 @@ class EngineSettingsTest {
   }
 
   private Deployment createDeployment(Map<String, ?> settings) throws IOException {
-    return Deployment.create(
-        directory.resolve("cluster"), LocalTopology.createTopology(createOptions(settings)));
+    // Replaces the settings that only a local cluster has.
+    Topology topology =
+        LocalTopology.createTopology(createOptions(settings))
+            .withSettings(new SettingsOverrides(settings));
+    return Deployment.create(directory.resolve("cluster"), topology);
   }
 
   /** Gives {@code deployment} the state file of release 0.4.0. */
