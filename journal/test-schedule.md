@@ -145,3 +145,10 @@ That costs time on a fast host, where four cores were enough. Packing the cores 
 
 With those cores, and the unit tests first, `.ci/run` on b5fbe707 took 45 min 26 s and 60,401 CPU seconds. The probe still showed the slow state when it began.
 It passed 3,479 tests. Its one failure was an expected failure that another change had fixed.
+
+## Without the paged engine
+
+A whole run beside other work took 48 minutes and 30,800 CPU seconds, which fill 32 cores for 16 minutes. **The aim of 15 minutes is missed,** and the limit is now the reserved cores:
+by that run's times, the clusters hold all 32 for 41 minutes, and use about half. Fewer cores for each failed on a slow host, as above.
+
+With the longest job first, a fault scenario kept eight cores idle for over six minutes while it waited for eight more. Jobs with more cores now start first, which is calculated to save 3.4 minutes.

@@ -25,8 +25,8 @@ final class JobPlanner {
   private JobPlanner() {}
 
   /**
-   * Returns jobs, the unit tests first and then the longest, for the classes in whose name {@code
-   * classPattern} occurs.
+   * Returns jobs, the unit tests first and then by cores and by time, for the classes in whose name
+   * {@code classPattern} occurs.
    *
    * @param recordedSeconds wall times by class name, which only affect grouping and order
    */
@@ -39,9 +39,11 @@ final class JobPlanner {
           .sorted(LONGEST_FIRST)
           .forEach(single -> addToFirstFit(jobs, single));
     }
-    // Unit tests find most defects, so they must not wait for the clusters.
+    // Unit tests find most defects, so they must not wait for the clusters. A job that needs more
+    // cores than the ones before it would keep free cores idle while it waits for the rest.
     jobs.sort(
         Comparator.comparing((TestJob job) -> job.kind() != TestKind.UNIT)
+            .thenComparingInt(job -> -job.kind().coreCount)
             .thenComparing(LONGEST_FIRST));
     return jobs;
   }

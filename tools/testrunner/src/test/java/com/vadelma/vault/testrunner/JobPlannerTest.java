@@ -28,6 +28,19 @@ class JobPlannerTest {
         .containsExactly(List.of("a.SlowTest"), List.of("a.FirstTest", "a.SecondTest"));
   }
 
+  @Test
+  void jobsWithMoreCoresComeBeforeLongerOnes() throws IOException {
+    var recordedSeconds = new Properties();
+    recordedSeconds.setProperty("com.vadelma.vault.acceptance.RecoveryTest", "9999");
+    List<Path> modules = List.of(Path.of("../acceptance"), Path.of("../verification"));
+
+    assertThat(JobPlanner.planJobs(modules, ALL_CLASSES, recordedSeconds))
+        .filteredOn(job -> job.kind() != TestKind.UNIT)
+        .map(job -> -job.kind().coreCount)
+        .contains(-16, -8)
+        .isSorted();
+  }
+
   /** A renamed class or package would otherwise silently lose its cores. */
   @Test
   void everyKindMatchesAClassOfThisProject() throws IOException {
