@@ -42,6 +42,7 @@ class PackageTest {
               "shard",
               "storage",
               "engine",
+              "fhir",
               "migration",
               "gateway"));
 
