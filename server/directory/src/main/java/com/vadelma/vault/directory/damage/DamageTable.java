@@ -106,6 +106,10 @@ public final class DamageTable {
     return countReturnedSlots(counter) > 0;
   }
 
+  public int countKeptArrays(int provider) {
+    return countExtents(damage -> damage.provider == provider && !damage.isLog && damage.isKept());
+  }
+
   public int countKeptExtents() {
     return countExtents(ExtentDamage::isKept);
   }

@@ -31,7 +31,7 @@ final class ExtentDamage {
   /** Whether the extent would have been released without its damage. */
   boolean isSuperseded;
 
-  private final boolean isLog;
+  final boolean isLog;
   private final Map<SlotState, BitSet> ranksByState = new EnumMap<>(SlotState.class);
   private final int[] countByState = new int[SlotState.values().length];
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public final class JobSchedule {
   private static final int MAX_REFRESH_JOBS = 8;
 
   private static final int MAX_OUTPUT_COUNT = 2;
+
+  /** With at least this many partitions for each kept array, those add little to the space. */
+  private static final int PARTITIONS_PER_KEPT_ARRAY = 4;
 
   /** Keeps the writes for returning space below those of the stores that had filled it. */
   private static final long MAX_SIZE_FACTOR = 2;
@@ -244,7 +248,10 @@ public final class JobSchedule {
   public void startRefresh() {
     if (hasOversizedArrays()) {
       for (int shareIndex = 0; shareIndex < Addresses.PROVIDER_COUNT; shareIndex++) {
-        schedules.get(shareIndex).shortenCycles(getClock(format.getProvider(shareIndex)));
+        schedules
+            .get(shareIndex)
+            .shortenCycles(
+                getClock(format.getProvider(shareIndex)), sizes.getPeriod(shareIndex == 0));
       }
       summarizeJobs();
     }
@@ -261,9 +268,10 @@ public final class JobSchedule {
    * @param random the stream of the command's seed
    * @param padSeeds one seed for each possible output
    * @param names creates the name of an output
+   * @param keptArrayCounts by provider, the arrays that are kept for their damaged slots
    */
   public record PlanParameters(
-      SeedStream random, byte[] padSeeds, double cacheFraction, Supplier<ExtentName> names) {}
+      SeedStream random, byte[] padSeeds, double cacheFraction, Supplier<ExtentName> names, IntUnaryOperator keptArrayCounts) {}
 
   /** The partition that a job consumes, those that it writes, and its position in the schedule. */
   private record JobScope(
@@ -321,6 +329,7 @@ public final class JobSchedule {
 
   private PlannedJob planJob(JobScope scope, boolean isRefresh, PlanParameters parameters) {
     sizes.setCacheFraction(parameters.cacheFraction());
+    long period = selectPeriod(scope.shareIndex(), parameters.keptArrayCounts());
     int outputCount = scope.targets().size();
     var planner =
         new JobPlanner(schedules, sizes, blocks, arrays, parameters.random(), outputCount);
@@ -344,7 +353,7 @@ public final class JobSchedule {
               index,
               target,
               outputTier,
-              computeUseCount(scope, target),
+              computeUseCount(scope, target, period),
               parameters.names().get(),
               format.getValueBytes(scope.shareIndex()),
               Arrays.copyOfRange(
@@ -370,13 +379,29 @@ public final class JobSchedule {
     return plan;
   }
 
+  /**
+   * Returns the length of a provider's next cycles. A pad provider that withholds slots holds the
+   * damaged arrays beside their replacements, which would double its space. So its cycles, the
+   * fixed ones too, are short while many of its arrays are kept. It knows which those are.
+   */
+  private long selectPeriod(int shareIndex, IntUnaryOperator keptArrayCounts) {
+    int provider = format.getProvider(shareIndex);
+    ProviderSchedule schedule = schedules.get(shareIndex);
+    int keptCount = shareIndex == 0 ? 0 : keptArrayCounts.applyAsInt(provider);
+    if (keptCount == 0 || keptCount * PARTITIONS_PER_KEPT_ARRAY <= schedule.listPartitions().size()) {
+      return sizes.getPeriod(shareIndex == 0);
+    }
+    schedule.shortenCycles(getClock(provider), sizes.getShortPadPeriod());
+    return sizes.getShortPadPeriod();
+  }
+
   /** Returns a bound on an output's blocks and reads that depends only on public counts. */
-  private long computeUseCount(JobScope scope, Partition target) {
+  private long computeUseCount(JobScope scope, Partition target, long period) {
     long blockCount =
         scope.level() == Addresses.TOP_LEVEL
             ? sizes.getBlockCount()
             : window.getStepCount() - target.emptiedSteps[scope.level()];
-    long deadline = schedules.get(scope.shareIndex()).fixConsumerDeadline(target, scope.level());
+    long deadline = schedules.get(scope.shareIndex()).fixConsumerDeadline(target, scope.level(), period);
     return blockCount + Math.max(0, deadline - getClock(format.getProvider(scope.shareIndex())));
   }
 

@@ -123,8 +123,10 @@ final class ProviderSchedule {
   /**
    * Returns the deadline of the scheduled job that will consume an array of {@code level} that is
    * planned now, and fixes the length and lag of all cycles until then.
+   *
+   * @param period the length of the cycles that are not fixed yet
    */
-  long fixConsumerDeadline(Partition partition, int level) {
+  long fixConsumerDeadline(Partition partition, int level, long period) {
     int cycleOffset = partition.firstBucket >= nextBucket ? 0 : 1;
     while (getLevel(partition, cycleOffset) < level) {
       cycleOffset++;
@@ -133,7 +135,7 @@ final class ProviderSchedule {
       Cycle last = cycles.isEmpty() ? new Cycle(0, 0, 0) : cycles.getLast();
       // A lower lag could put a later job's deadline before the present clock.
       long lag = Math.max(sizes.getLag(isClosing), last.lag());
-      cycles.add(new Cycle(last.start() + last.period(), sizes.getPeriod(isClosing), lag));
+      cycles.add(new Cycle(last.start() + last.period(), period, lag));
     }
     return computeDueClock(cycles.get(cycleOffset), partition) + cycles.get(cycleOffset).lag();
   }
@@ -144,12 +146,11 @@ final class ProviderSchedule {
   }
 
   /**
-   * Limits the fixed cycles to the present period, so that new arrays need fewer unused slots. The
+   * Limits the fixed cycles to {@code maxPeriod}, so that new arrays need fewer unused slots. The
    * existing arrays are consumed earlier than they were sized for, and no job becomes overdue
    * unless the next one already is.
    */
-  void shortenCycles(long clock) {
-    long maxPeriod = sizes.getPeriod(isClosing);
+  void shortenCycles(long clock, long maxPeriod) {
     long start = cycles.getFirst().start();
     if (cycles.getFirst().period() > maxPeriod) {
       Partition next = getNextPartition();

@@ -34,6 +34,9 @@ public final class PublicSizes {
   private static final double PERIOD_PER_CACHED_BLOCK = 0.6;
   private static final double SHRINK_FRACTION = 0.9;
 
+  /** Against the default ratio, it halves a pad array and doubles the provider's writes. */
+  private static final double SHORT_DUMMY_RATIO = 0.5;
+
   /** An array overflows with a probability below e^-28, by Bernstein's inequality. */
   private static final double TAIL_EXPONENT = 28;
 
@@ -80,6 +83,12 @@ public final class PublicSizes {
 
   long getPeriod(boolean isClosing) {
     return isClosing ? evictionPeriod : Math.max(MIN_PAD_PERIOD, (long) (dummyRatio * blockCount));
+  }
+
+  /** Returns the period of a pad provider that also holds many arrays for their damaged slots. */
+  long getShortPadPeriod() {
+    return Math.min(
+        getPeriod(false), Math.max(MIN_PAD_PERIOD, (long) (SHORT_DUMMY_RATIO * blockCount)));
   }
 
   long getLag(boolean isClosing) {

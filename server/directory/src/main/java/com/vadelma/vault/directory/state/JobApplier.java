@@ -57,7 +57,8 @@ final class JobApplier {
             tables.random,
             plan.padSeeds(),
             plan.cacheFraction(),
-            () -> tables.names.createName(epoch, plan.keyGeneration(), clockMillis));
+            () -> tables.names.createName(epoch, plan.keyGeneration(), clockMillis),
+ tables.damage::countKeptArrays);
     return new CommandResult.JobPlanned(
         isRefresh
             ? tables.jobs.planRefreshJob(parameters)
