@@ -290,6 +290,35 @@ class ProviderLossTest {
   }
 
   @Test
+  void replacementsOfManyDamagedPadArraysAreSmaller() {
+    fixture.storeRecords(0, 3 * RECORD_COUNT, 1);
+    // A refresh sizes each array for the rest of its cycle, as a replacement is.
+    startRefresh();
+    runRoundsUntil(() -> !fixture.shard.getDirectory().isRefreshing());
+    long usualSlotCount = countBindableSlots();
+    var forger = new SlotForger(fixture);
+    for (StoredArray array : getDamage().listBindableArrays()) {
+      for (int rank = 0; rank < array.slotCount(); rank += 100) {
+        forger.forgeSlot(SlotId.forArray(array, rank));
+      }
+    }
+
+    startRefresh();
+    runRoundsUntil(() -> !fixture.shard.getDirectory().isRefreshing());
+
+    assertThat(countBindableSlots()).isLessThan(usualSlotCount * 9 / 10);
+    forger.returnAllSlots();
+    runRoundsUntil(() -> getDamage().listExtents().isEmpty());
+    assertThat(fixture.shard.getDirectory().getOverflowCount()).isZero();
+    fixture.restartFromCheckpoint();
+    fixture.checkAllRecords();
+  }
+
+  private long countBindableSlots() {
+    return getDamage().listBindableArrays().stream().mapToLong(StoredArray::slotCount).sum();
+  }
+
+  @Test
   void idleShardCorrectsEveryBatchAndReleasesTheOldKey() {
     withholdClosingSharesFromARefresh();
     fixture.scheduler.advanceTime(Duration.ofSeconds(12));

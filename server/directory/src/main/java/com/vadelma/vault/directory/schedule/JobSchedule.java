@@ -271,7 +271,11 @@ public final class JobSchedule {
    * @param keptArrayCounts by provider, the arrays that are kept for their damaged slots
    */
   public record PlanParameters(
-      SeedStream random, byte[] padSeeds, double cacheFraction, Supplier<ExtentName> names, IntUnaryOperator keptArrayCounts) {}
+      SeedStream random,
+      byte[] padSeeds,
+      double cacheFraction,
+      Supplier<ExtentName> names,
+      IntUnaryOperator keptArrayCounts) {}
 
   /** The partition that a job consumes, those that it writes, and its position in the schedule. */
   private record JobScope(
@@ -388,7 +392,8 @@ public final class JobSchedule {
     int provider = format.getProvider(shareIndex);
     ProviderSchedule schedule = schedules.get(shareIndex);
     int keptCount = shareIndex == 0 ? 0 : keptArrayCounts.applyAsInt(provider);
-    if (keptCount == 0 || keptCount * PARTITIONS_PER_KEPT_ARRAY <= schedule.listPartitions().size()) {
+    if (keptCount == 0
+        || keptCount * PARTITIONS_PER_KEPT_ARRAY <= schedule.listPartitions().size()) {
       return sizes.getPeriod(shareIndex == 0);
     }
     schedule.shortenCycles(getClock(provider), sizes.getShortPadPeriod());
@@ -401,7 +406,8 @@ public final class JobSchedule {
         scope.level() == Addresses.TOP_LEVEL
             ? sizes.getBlockCount()
             : window.getStepCount() - target.emptiedSteps[scope.level()];
-    long deadline = schedules.get(scope.shareIndex()).fixConsumerDeadline(target, scope.level(), period);
+    long deadline =
+        schedules.get(scope.shareIndex()).fixConsumerDeadline(target, scope.level(), period);
     return blockCount + Math.max(0, deadline - getClock(format.getProvider(scope.shareIndex())));
   }
 

@@ -58,7 +58,7 @@ final class JobApplier {
             plan.padSeeds(),
             plan.cacheFraction(),
             () -> tables.names.createName(epoch, plan.keyGeneration(), clockMillis),
- tables.damage::countKeptArrays);
+            tables.damage::countKeptArrays);
     return new CommandResult.JobPlanned(
         isRefresh
             ? tables.jobs.planRefreshJob(parameters)

@@ -87,12 +87,20 @@ final class LogExtentSupply {
     hasBackupCaughtUp |= storage.getBackup().canAnswerNewStore();
     boolean hasOpened = false;
     while (hasBackupCaughtUp
-        && spares.size() + openingCount - supersededCount < targetCount
+        && spares.size() + openingCount - supersededCount < limitSpareCount()
         && storage.isWritable()
         && tryOpenExtent(LogExtent.CELL_COUNT)) {
       hasOpened = true;
     }
     return hasOpened;
+  }
+
+  /** Kept extents can double a provider's space, so bursts then get no additional pads. */
+  private int limitSpareCount() {
+    return targetCount > MIN_SPARE_EXTENTS
+            && context.directory.getDamage().countKeptExtents() > MAX_SPARE_EXTENTS
+        ? MIN_SPARE_EXTENTS
+        : targetCount;
   }
 
   private boolean tryOpenExtent(int cellCount) {
