@@ -25,6 +25,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Where the time goes in one full shard, on separate machines](time-table-one-shard.md)
 - [One full shard against release 0.4.0](one-shard-gate.md)
 - [Where the time goes in the oblivious engine, at full size](time-table-full-size.md)
+- [The second run at full size, 15 million records in one shard, and 160 shards](time-table-full-size-2.md)
 - [How the oblivious engine was chosen](engine-options.md)
 - [Probes and a prototype before the oblivious engine](engine-prototypes.md)
 - [Sealing, striping and listing arrays](array-store.md)
