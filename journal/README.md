@@ -21,7 +21,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Where the time goes in the oblivious engine, on one machine](time-table-oblivious.md)
 - [The oblivious engine against release 0.4.0, over the disk's whole cycle](one-machine-gate.md)
 - [The oblivious engine against release 0.4.0, in steady state](one-machine-steady-state.md)
-- [Fewer distinct blocks on a node's disk, and the comparison that met the gate](segment-reuse.md)
+- [Fewer distinct blocks on a node's disk, and the last comparison with 0.4.0 on one machine](segment-reuse.md)
 - [Where the time goes in one full shard, on separate machines](time-table-one-shard.md)
 - [One full shard against release 0.4.0](one-shard-gate.md)
 - [Where the time goes in the oblivious engine, at full size](time-table-full-size.md)

@@ -3,7 +3,7 @@
 **Problem.** The engine must saturate `hospital` with full pads at 0.9 times the rate of 0.4.0 (541274e7). Its fetch and store p99 at 15,000 operations/s must be no worse.
 [The last comparison](one-machine-gate.md) gave 0.83, and twice the store p99.
 
-**Result: these runs missed the gate; [later code](segment-reuse.md) met it.** A first comparison met both limits with no margin, at a ratio of 0.900. A second one, of later code, gave 0.865 and a worse p99 for fetches and stores.
+**Result: the second comparison missed the limits; [later code](segment-reuse.md) met them.** A first comparison met both limits with no margin, at a ratio of 0.900. A second one, of later code, gave 0.865 and a worse p99 for fetches and stores.
 The medians of all six pairs give 0.876, and a store p99 of 18.0 ms against 17.2. The gain from 0.83 comes from [fewer slots](engine-costs.md), a `dummy_ratio` of 2.5, and a measurement that waits for the end of the load's short pad cycles. No change to the nodes' write path helped.
 
 ## Method

@@ -3,7 +3,7 @@
 **Problem.** On one machine the oblivious engine [missed its gate](one-machine-steady-state.md), with 0.865 times the rate of 0.4.0 and a worse p99.
 The device takes about 430 MB/s of distinct blocks, and [rewrites of recent ones are nearly free](one-machine-gate.md#the-device-rewards-a-small-set-of-rewritten-blocks).
 
-**Result: the gate is met,** with 1.04 times the rate, and at 15,000/s a p99 of 12.9 ms against 15.9 for fetches and 14.9 against 17.2 for stores.
+**Result: this condition of the [gate](default-engine-gate.md) is met,** with 1.04 times the rate, and at 15,000/s a p99 of 12.9 ms against 15.9 for fetches and 14.9 against 17.2 for stores.
 
 ## Where the blocks stay
 
@@ -80,6 +80,20 @@ Commit effb7db9 alternated with 541274e7 by [the same method](one-machine-steady
 | Waiting for the disk; idle | 20–23; 27–28 | 22; 17–18 | 1–2; 58–59 | 1; 56–57 |
 | A store's mean wait, second run: thread, round, providers, commit | 1.0, 5.7, 8.9, 11.5 | 1.1, 2.9, 13.1, 16.2 | 0.2, 3.3, 2.1, 2.5 | 0.2, 2.5, 1.7, 3.2 |
 | That of stores over 20 ms | 1.1, 8.0, 16.3, 19.9 | 1.1, 3.4, 20.2, 25.7 | 0.3, 3.5, 25.7, 4.6 | 0.4, 3.1, 10.0, 9.7 |
+
+## Other targets
+
+These ran on efaf6846, twice each; [the performance page](../docs/concepts/performance.md) has the figures. Only the store of 64 KiB meets its target.
+
+| Target | Measured |
+| --- | --- |
+| Within 25 ms: 30,000/s with full pads; 80,000/s with seeded ones | Met at 15,000/s and missed at 25,000; narrowly missed at 40,000 |
+| 170 µs of CPU time per saturated operation | 366 to 388; 315 to 328 with seeded pads |
+| A store of 64 KiB in 20 ms; a fetch of 16 MiB in 0.5 s | 7 ms; 0.64 and 0.73 s |
+| A delete within three times a store | 43 and 48 ms against 7 and 6 |
+| `vadelma get` in 0.5 s | 1.1 s |
+
+One series of 64 KiB fetches had a median of 131 ms, probably misses that waited for many minimal rounds. A third run with seeded pads and an attempt to run the peer lost their output.
 
 ## What stands in the way
 
