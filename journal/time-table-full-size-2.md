@@ -91,7 +91,7 @@ These alternated with the default at 210,000/s, in periods of 20 or 30 s. Cells 
 
 ## What stands in the way
 
-1. **Leaders on slow hosts set the p99.** In one run at 210,000/s, a leader with 48% steal had a mean of 407 ms, and one with 6% had 70. Three to five of 19 gateways were that slow at a time, which three standbys cannot absorb, and a shard moves only within its group.
+1. **Leaders on slow hosts set the p99.** In one run at 210,000/s, a leader with 48% steal had a mean of 407 ms, and one with 6% had 70. Two to five of 19 gateways had over 30% at a time, which three standbys cannot absorb, and a shard moves only within its group.
    The profile is flat: the shard's thread spends 23% admitting requests and 20% applying log entries, and the HTTP threads use a little more than that thread. Dedicated cores were not available.
 2. **Jobs finish in order, and the lag is 4 s.** A job of 50 MB that met a slow node or worker took 2 to 4 s, so rounds stop while machines are a quarter idle. That also limits the load and `uniform`, to 150,000 to 210,000 steps a second.
    A longer lag, smaller pad arrays, or closing arrays on twelve nodes instead of six would help. The first two change what replicas compute, and none was tried. No bulk path for the load was built.
@@ -99,7 +99,7 @@ These alternated with the default at 210,000/s, in periods of 20 or 30 s. Cells 
 4. **A standby that follows five shards is nearly full.** Applying their logs took 0.7 to 0.8 cores and its collector 0.3 to 0.4, before it led anything. After the kill, requests waited 0.7 s for the shard's thread. That machine also had a slow processor.
 5. **One repair runs at a time.** A repair of a few incomplete columns takes minutes, and one was nearly always running. So the repairs of the lost nodes began 1 to 5 minutes late.
 6. **Nodes pay for messages.** They used 92 cores at 105,000/s and 95 at 210,000/s, and the tunnel and kernel had half of that. Nothing was changed there.
-7. **The growth limit extrapolates from one shard.** With 63% of the space used, and 76% calculated for steady state, two of 16 shards refused growth after the restart. They were probably behind the others, and assumed that all had as much ahead.
+7. **The growth limit still refuses early.** With 63% of the space used, and 76% calculated for steady state, every gateway gave some `disk_full` after the restart, and two shards went on refusing growth. Not traced. Those two were probably behind the others, and assumed that all had as much ahead.
 
 ## One shard of 15 million records
 
