@@ -17,6 +17,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 ## The oblivious engine
 
 - [Whether it may become the default, and the commits that wait for that](default-engine-gate.md)
+- [Deleting the paged engine, which is only in the history](deleting-the-paged-engine.md)
 - [Where the time goes in release 0.4.0](time-table-0.4.0.md)
 - [Where the time goes in the oblivious engine, on one machine](time-table-oblivious.md)
 - [The oblivious engine against release 0.4.0, over the disk's whole cycle](one-machine-gate.md)

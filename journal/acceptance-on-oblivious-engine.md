@@ -20,7 +20,7 @@ The variable goes with the `engine` setting.
 ## Results
 
 The whole module ran once on 871ed35c, three classes at a time on eight cores each, which other clusters shared. It passed 300 tests, failed 18 and skipped 11.
-The last column is one run of the class after the change. **The whole module has not run again since.**
+The last column is one run of the class after the change. Two later whole runs are in [the entry on the deletion](deleting-the-paged-engine.md#whole-runs).
 
 | Failed | Cause | Change | Now |
 | --- | --- | --- | --- |

@@ -19,6 +19,8 @@ These are known from reading, or from the simulation's counts:
 - With many shards, [`disk_full` comes early](time-table-full-size.md#findings), at a projected 70% of the space. At full size it refused the end of the load.
 - Nothing moves arrays off [a slow node](time-table-full-size.md#findings).
 - On a full store that has been overwritten, [deletes may not end `disk_full`](acceptance-on-oblivious-engine.md#a-full-provider), since nodes do not report dead bytes as spare. Adding capacity does.
+  For the same reason, small nodes that are under half full [can refuse growth](deleting-the-paged-engine.md#whole-runs).
+- A spare log extent can [lack a piece with no backlog](deleting-the-paged-engine.md#an-extent-that-no-repair-selected), until its first batch. That failed the acceptance `RepairTest` once.
 - [Independent readings](reviews-of-the-oblivious-engine.md#open-and-without-tests) found five more leaks. [The leader](engine-leader.md#open) has three more.
 
 These failed on starved cores, and were not traced: the fault scenarios half-of-gateways-down (twice), gateway-provider-cut (once in two runs) and slow-gateway-disk, `ClusterGrowthTest`,
