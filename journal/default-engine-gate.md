@@ -1,9 +1,9 @@
 # Whether the oblivious engine may become the default
 
-**Not yet: one of the 20,000 seeds fails.** Both speed conditions are met.
+**Not yet: one of the 20,000 seeds fails, and so did one acceptance test.** Both speed conditions are met.
 
 That seed exceeds a limit on disk use by 2%, at a provider that had withheld slots, and loses nothing. [Two changes of the product](bugs/N-kept-arrays-double-space.md) did not end it.
-A looser check would, but the gate asks for unchanged limits. So the paged engine stays the default until either the peak or that limit is changed.
+A looser check would, but the gate asks for unchanged limits. So the paged engine stays the default until either the peak or that limit is changed, and a whole run is clean.
 
 | Condition | State |
 | --- | --- |

@@ -16,8 +16,9 @@ These are known from reading, or from the simulation's counts:
 
 - The size of a job's log entry can show in the backup that its evicted blocks lack more than two slots on average.
 - Two of six saturated windows on one machine had [0.016 and 0.04% of errors](one-machine-steady-state.md), whose cause was not recorded.
-- With many shards, [`disk_full` comes early](time-table-full-size.md#findings), at a projected 70% of the space. At full size it refused the end of the load.
-- Nothing moves arrays off [a slow node](time-table-full-size.md#findings).
+- [At full size](time-table-full-size-2.md#what-stands-in-the-way), `disk_full` still came with 63% of the space used, and the repair of a lost node waited 1 to 5 minutes behind a small one.
+  After a leader was killed at 210,000/s, a third of its shard's requests failed for the remaining 55 s of the run.
+- Each replica keeps [four connections to every node](time-table-full-size-2.md#160-shards), so a gateway with many replicas can halt at its limit of open files. With that many shards, the load generator repeats refused stores without a pause.
 - On a full store that has been overwritten, [deletes may not end `disk_full`](acceptance-on-oblivious-engine.md#a-full-provider), since nodes do not report dead bytes as spare. Adding capacity does.
   For the same reason, small nodes that are under half full [can refuse growth](deleting-the-paged-engine.md#whole-runs).
 - A spare log extent can [lack a piece with no backlog](deleting-the-paged-engine.md#an-extent-that-no-repair-selected), until its first batch. That failed the acceptance `RepairTest` once.
