@@ -89,7 +89,7 @@ So messages without keys keep their bytes. With the paged engine the gateway ref
 
 ## What remains
 
-- The target of 100 ms at p99 for a chart of 250 uncached records is not measured on a quiet machine, nor the main job with two keys on every record. `tools/bench/measure-lookup` does both. Its trial run, on 8 cores that a full test run also used, gave a median of 215 ms and at most 371 ms for 35 charts.
+- The target of 100 ms at p99 for a chart of 250 uncached records is missed. In one run of `tools/bench/measure-lookup --warmup 40 --duration 40 keys`, 213 charts had a median of 98 ms and a p99 of 253, beside 15,700 operations/s. The hypervisor withheld about one core on average, so the run may be void. With two keys on every record, the main job saturated at 31,300/s, and at 33,500 in another run. No run without keys had that short warm-up, so the keys' own cost is not measured.
 - The fault suite and the leakage suite have no queries.
 - A split's messages and `ImportPlaceholder` got new fields under their old format versions, before any release had them.
 - A listing does not carry its requester, so a shard counts it as interactive work of the default one.

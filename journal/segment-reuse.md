@@ -87,7 +87,7 @@ These ran on efaf6846, twice each; [the performance page](../docs/concepts/perfo
 
 | Target | Measured |
 | --- | --- |
-| Within 25 ms: 30,000/s with full pads; 80,000/s with seeded ones | Met at 15,000/s and missed at 25,000; narrowly missed at 40,000 |
+| Within 25 ms: 30,000/s with full pads; 80,000/s with seeded ones | Full pads: met at 15,000/s, missed at 25,000. Seeded pads: met at 30,000 in one further run, narrowly missed at 40,000 |
 | 170 µs of CPU time per saturated operation | 366 to 388; 315 to 328 with seeded pads |
 | A store of 64 KiB in 20 ms; a fetch of 16 MiB in 0.5 s | 7 ms; 0.64 and 0.73 s |
 | A delete within three times a store | 43 and 48 ms against 7 and 6 |
