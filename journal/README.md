@@ -160,6 +160,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Fault tests of the oblivious engine on real clusters](engine-fault-tests.md)
 - [Independent readings of the oblivious engine](reviews-of-the-oblivious-engine.md)
 - [Independent tests of the oblivious engine](testers-of-the-oblivious-engine.md)
+- [The final check of the promises on the oblivious engine](final-check-of-promises.md)
 - [The acceptance tests on the oblivious engine](acceptance-on-oblivious-engine.md)
 - [The bug cases on the oblivious engine](cases-on-the-oblivious-engine.md)
 - [Faults that never end, in the simulation](lasting-faults.md)
