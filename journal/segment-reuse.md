@@ -101,3 +101,7 @@ The disk still sets the rate: about 700 MB/s for 20 s, and then 1,150 for 12 s. 
 
 **The earlier errors under saturation did not recur in a valid run, and their cause is unknown.** Three of the twelve valid loads had 254 to 1,812 failed attempts, all with files of 2 MiB, two of them on host C.
 Those printed were 503 for the gateway's queue limit, in seconds in which stores waited 0.8 to 1.3 s. A bare sync of 4 KiB took at most 0.83, 0.44 and 0.16 s in those runs, so a stalled device does not explain all of them.
+
+## The tests' controls
+
+All four cases of `SegmentReuseTest` fail without the quota and the choice of the newest file. Three fail if the quota has no end and the newest file is always chosen.
